@@ -20,9 +20,16 @@ final class DatedReads implements RecvByteBufAllocator {
   /** Bytes that come later than this after the last round were not waiting for it. */
   private static final long PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A round that takes no longer puts a date out by less than the kernel's tick does. */
+  private static final long STALL_NANOS = Duration.ofMillis(2).toNanos();
+
   private final Channel channel;
   private final RecvByteBufAllocator allocator;
   private long cameNanos = Clock.SYSTEM.nowNanos();
+  private long roundNanos = cameNanos;
+
+  /** Whether this round has read the end of a request. */
+  private boolean pipelined;
 
   /** How long this round's bytes had waited, and those of earlier rounds since the last request. */
   private long waitedNanos;
@@ -41,15 +48,24 @@ final class DatedReads implements RecvByteBufAllocator {
     return reads;
   }
 
-  /** That of a request whose head is read now. */
+  /**
+   * That of a request whose head is read now. A date that is too early could get its write
+   * superseded by one that its client had seen, so it allows for bytes that came during the round.
+   */
   Arrived arrived() {
-    return new Arrived(cameNanos, heldNanos);
+    long doubtNanos = 0;
+    if (pipelined || Clock.SYSTEM.nowNanos() - roundNanos > STALL_NANOS) {
+      long quiet = quietFor().toNanos();
+      doubtNanos = Math.max(0, Clock.SYSTEM.nowNanos() - quiet - cameNanos);
+    }
+    return new Arrived(cameNanos, heldNanos, doubtNanos);
   }
 
   /** Notes that the waits so far have held up no later request. */
   void requestEnded() {
     heldNanos = 0;
     waitedNanos = 0;
+    pipelined = true;
   }
 
   @Override
@@ -74,12 +90,13 @@ final class DatedReads implements RecvByteBufAllocator {
 
     @Override
     public void reset(ChannelConfig config) {
-      long now = Clock.SYSTEM.nowNanos();
+      roundNanos = Clock.SYSTEM.nowNanos();
       long waited = quietFor().toNanos();
-      boolean prompt = now - waited - (cameNanos + waitedNanos) < PROMPT_NANOS;
+      boolean prompt = roundNanos - waited - (cameNanos + waitedNanos) < PROMPT_NANOS;
       heldNanos = prompt ? heldNanos + waitedNanos : 0;
       waitedNanos = waited;
-      cameNanos = now - waited;
+      cameNanos = roundNanos - waited;
+      pipelined = false;
       super.reset(config);
     }
 

@@ -28,7 +28,8 @@ public sealed interface ClientMessage extends Message {
    * @param bulk whether the whole request has many writes
    * @param original the request whose receipt answers it: its own, unless it asks one half of a
    *     group what became of a part that was sent to the whole
-   * @param stalledNanos when a stall may last have made a client give up, by its router's clock
+   * @param stalledNanos a time after all its requests came. Only a leader whose newest feature
+   *     level is 16 reads it, and without it would let them undo some later ones
    * @param deleting the query, if it settles all ids for a delete by query
    */
   record Part(
@@ -45,16 +46,6 @@ public sealed interface ClientMessage extends Message {
       RequestId original,
       @Since(16) @Nullable Long stalledNanos,
       @Since(16) @Nullable DeleteQuery deleting) {
-    /** Requests share parts, and only those that came before the stall are held up. */
-    public boolean isHeldUp(WriteOp.@Nullable Arrival request) {
-      return request != null && stalledNanos != null && request.earliestNanos() - stalledNanos < 0;
-    }
-
-    /** Whether a write gives way to a later delete by query, and to the deletion of its index. */
-    public boolean yieldsToDeletes(WriteOp.@Nullable Arrival request) {
-      return request != null && request.yieldsIfHeldUp() && (request.waited() || isHeldUp(request));
-    }
-
     /** A part that names no id settles every id of the group, in every index. */
     public boolean settlesAll() {
       return numbers.length == 0 && settled.isEmpty() && stage != Stage.WITHDRAWN;
@@ -113,12 +104,6 @@ public sealed interface ClientMessage extends Message {
           original,
           stalledNanos,
           deleting);
-    }
-
-    public Part stalledAt(long nanos) {
-      return new Part(
-          request, group, depth, indexId, numbers, ops, settled, settler, bulk, stage, original,
-          nanos, deleting);
     }
 
     /** The part that asks one of the groups into which this one's has split what became of it. */

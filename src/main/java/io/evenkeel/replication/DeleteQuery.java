@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What a delete by query matches. Leaders keep it, to refuse the held-up writes that would undo it.
+ * What a delete by query matches. Leaders keep it, to refuse the earlier writes that would undo it.
  *
  * @param mappingVersion the definition that it was planned under
  * @param plan encoded, or empty if it may match anything

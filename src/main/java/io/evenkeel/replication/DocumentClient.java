@@ -42,7 +42,7 @@ public interface DocumentClient {
    *
    * @param idsByGroup an empty list stands for all the group's ids, in every index
    * @param arrival that of a request that found the listed ids unchanged, which is logged in their
-   *     stamps. With none, nothing is logged
+   *     stamps, and names the fields that it concerns. With none, nothing is logged
    * @return why, for each of those groups that did not
    */
   CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
@@ -57,7 +57,7 @@ public interface DocumentClient {
    * last entry was logged. Any listing's stamps can be compared with those for as long as the
    * request runs, whoever leads. It fails with the error of a group that did not.
    *
-   * @param deleting the query of a delete, which no held-up write to that index is then to undo
+   * @param deleting the query of a delete, which no earlier write to that index is then to undo
    */
   CompletableFuture<Map<Integer, Stamps>> settleAll(
       long indexId, WriteOp.Arrival arrival, @Nullable DeleteQuery deleting, Permit permit);

@@ -149,8 +149,18 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
-  /** How long ago the last delete by query in an index was asked for. */
-  record DeleteAge(long indexId, long nanos) {}
+  /**
+   * How long ago the last delete by query in an index was asked for.
+   *
+   * @param router the run of the router that it came to, or 0
+   * @param routerNanos when, on that one's clock
+   */
+  record DeleteAge(long indexId, long nanos, @Since(17) Long router, @Since(17) Long routerNanos) {
+    public DeleteAge {
+      router = Objects.requireNonNullElse(router, 0L);
+      routerNanos = Objects.requireNonNullElse(routerNanos, 0L);
+    }
+  }
 
   /**
    * Makes commits and leases need a joiner, for the rest of the epoch.

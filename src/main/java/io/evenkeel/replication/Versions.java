@@ -11,6 +11,12 @@ public final class Versions {
   public static final String WRITTEN_LATER = "the document was written after the request came";
   public static final String DELETED = "the document has been deleted";
 
+  /**
+   * That of a superseded write. No listing has it, so a condition that quotes it fails. Clients
+   * refuse a negative one, and JavaScript would round a higher one.
+   */
+  public static final long NO_SEQ_NO = (1L << 53) - 1;
+
   private Versions() {}
 
   /** Whether the write may follow what is stored, which may be a tombstone or nothing. */
@@ -48,9 +54,11 @@ public final class Versions {
    * @param start see {@link DocumentClient#settleAll}
    */
   public static boolean isTouchedSince(Stamps start, Listing listing) {
-    return listing.stamps().loggedAfter(start)
-        || listing.stamps().nanosAskedAfter(start) > Timing.SIMULTANEOUS
-        || listing.stamps().askedAt() - start.writtenAt() > Timing.RACING;
+    Stamps stamps = listing.stamps();
+    boolean sameRouter = start.router() != 0 && stamps.router() == start.router();
+    return stamps.loggedAfter(start)
+        || stamps.nanosAskedAfter(start) > (sameRouter ? Timing.ARRIVAL_TICK : Timing.VAGUEST)
+        || stamps.askedAt() - start.writtenAt() > Timing.ARRIVAL_TICK;
   }
 
   /** Whether its last write or noop may have been acknowledged before that request came. */
@@ -92,6 +100,12 @@ public final class Versions {
         : new Receipt.Item(fate, stored.version(), stored.seqNo(), stored.term());
   }
 
+  /** The fate of a write that later ones have replaced. Earlier releases read it as applied. */
+  public static Receipt.Item superseded(WriteOp op, Listing stored) {
+    Receipt.Fate fate = op.source() == null ? Receipt.Fate.DELETED : Receipt.Fate.UPDATED;
+    return new Receipt.Item(fate, stored.version(), NO_SEQ_NO, stored.term());
+  }
+
   /** What to tell the client of a write that was logged. */
   public static WriteResult result(WriteOp op, Receipt.Item item, int copies) {
     return switch (item.fate()) {
@@ -112,7 +126,12 @@ public final class Versions {
   }
 
   private static WriteResult written(WriteResult.Effect effect, Receipt.Item item, int copies) {
-    return new WriteResult.Written(effect, item.version(), item.seqNo(), item.term(), copies);
+    return new WriteResult.Written(
+        item.seqNo() == NO_SEQ_NO ? WriteResult.Effect.NOOP : effect,
+        item.version(),
+        item.seqNo(),
+        item.term(),
+        copies);
   }
 
   private static String explain(WriteOp op, Receipt.Item stored) {

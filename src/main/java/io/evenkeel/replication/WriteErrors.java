@@ -18,7 +18,7 @@ public final class WriteErrors {
       new WriteResult.Failed(
           429,
           "rejected_execution_exception",
-          "the write was held up, and a later request may have written its id; the write was not applied");
+          "a later request may have written or deleted its listing; the write was not applied");
 
   /** It has the status and type of OpenSearch's block at its flood stage. */
   public static final WriteResult.Failed DISK_FULL =

@@ -35,22 +35,27 @@ public record WriteOp(
    *
    * @param yields whether it must not replace what a later request wrote
    * @param heldNanos see {@link Arrived}
-   * @param yieldsIfHeldUp the same as {@code yields}, for a part that has been held up
-   * @param waited whether it has waited so long for the coordinators that its client may be gone
+   * @param yieldsIfHeldUp only for feature level 16, whose routers say with it alone that an update
+   *     with retries yields
+   * @param waited unused, but part of the layout of feature level 16
+   * @param doubtNanos see {@link Arrived}
+   * @param fields those that it sets, if the write comes from an update
    */
   public record Arrival(
       long nanos,
       boolean yields,
       long heldNanos,
       @Since(16) Boolean yieldsIfHeldUp,
-      @Since(16) Boolean waited) {
+      @Since(16) Boolean waited,
+      @Since(17) Long doubtNanos,
+      @Since(17) @Nullable Fields fields) {
     public Arrival {
-      yieldsIfHeldUp = Objects.requireNonNullElse(yieldsIfHeldUp, yields);
-      waited = Boolean.TRUE.equals(waited);
+      yields |= yieldsIfHeldUp;
+      doubtNanos = Objects.requireNonNullElse(doubtNanos, 0L);
     }
 
     public Arrival(long nanos, boolean yields, long heldNanos) {
-      this(nanos, yields, heldNanos, yields, false);
+      this(nanos, yields, heldNanos, yields, false, 0L, null);
     }
 
     public Arrival(long nanos, boolean yields) {
@@ -58,21 +63,23 @@ public record WriteOp(
     }
 
     public static Arrival of(Arrived request, boolean yields) {
-      return new Arrival(request.nanos(), yields, request.heldNanos());
+      return new Arrival(
+          request.nanos(), yields, request.heldNanos(), yields, false, request.doubtNanos(), null);
     }
 
-    /** That of a write that is merged into what later requests wrote, unless it is held up. */
-    public Arrival merging() {
-      return new Arrival(nanos, false, heldNanos, yieldsIfHeldUp, waited);
-    }
-
-    public Arrival afterLongWait() {
-      return new Arrival(nanos, yields, heldNanos, yieldsIfHeldUp, true);
+    /** That of the request's update of those fields. */
+    public Arrival setting(Fields updated) {
+      return new Arrival(nanos, yields, heldNanos, yields, false, doubtNanos, updated);
     }
 
     /** When its client may have made it, if the router kept that waiting. */
     public long earliestNanos() {
       return nanos - heldNanos;
+    }
+
+    /** By when it had come, to within the kernel's tick. */
+    public long latestNanos() {
+      return nanos + doubtNanos;
     }
   }
 
@@ -101,13 +108,20 @@ public record WriteOp(
         || condition instanceof Condition.NoIndex;
   }
 
+  /** Those that it sets, or null if it writes or deletes the whole listing. */
+  public @Nullable Fields fields() {
+    return arrival == null ? null : arrival.fields();
+  }
+
   public Chain chain() {
     return new Chain(indexId, id, arrival == null ? 0 : arrival.nanos());
   }
 
   /** About what it takes in a message, or in memory. */
   public long bytes() {
+    Fields fields = fields();
     return 64
+        + (fields == null ? 0 : fields.bytes())
         + id.length()
         + 8L * words.length
         + analysis.length

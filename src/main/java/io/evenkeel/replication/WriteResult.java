@@ -39,6 +39,8 @@ public sealed interface WriteResult {
     UPDATED,
     DELETED,
     /** A delete of an id that was not there. It still leaves a tombstone. */
-    NOT_FOUND
+    NOT_FOUND,
+    /** Later writes have superseded it. It stored nothing, and has the version that they left. */
+    NOOP
   }
 }

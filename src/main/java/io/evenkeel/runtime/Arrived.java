@@ -5,5 +5,10 @@ package io.evenkeel.runtime;
  *
  * @param heldNanos how much earlier it may have been made, since the node kept its sender waiting,
  *     as for a TLS handshake
+ * @param doubtNanos how much later it may have come, since more bytes came while it was read
  */
-public record Arrived(long nanos, long heldNanos) {}
+public record Arrived(long nanos, long heldNanos, long doubtNanos) {
+  public Arrived(long nanos, long heldNanos) {
+    this(nanos, heldNanos, 0);
+  }
+}

@@ -1,10 +1,10 @@
 package io.evenkeel.replication;
 
+import static io.evenkeel.replication.Rig.superseded;
 import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.MemoryBudget;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +44,6 @@ class BusyIdTest {
   }
 
   @Test
-  @KnownBug(value = "k22-busy-id-on-small-cores", failsAt = "the starved router's write")
   void aWriteThatIsOnlySlowIsAcknowledgedThoughAnotherOvertakesIt() {
     WriteOp slow = rig.op("a", "slow").arrived(new WriteOp.Arrival(rig.nowNanos(rig.router), true));
     rig.run(0.4);
@@ -73,12 +72,12 @@ class BusyIdTest {
 
   @ParameterizedTest
   @CsvSource({
-    "edit, true, replaced",
-    "edit, false, replaced",
+    "edit, true, edited",
+    "edit, false, edited",
     "delete, true, absent",
     "delete, false, absent"
   })
-  void aRequestThatReplacesAListingGivesWayToALaterDeleteButNotToItsOwn(
+  void aRequestThatReplacesAListingGivesWayWholeToALaterWrite(
       String later, boolean inOnePart, String found) {
     rig.put("a", "first");
     WriteOp delete = WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE);
@@ -109,10 +108,10 @@ class BusyIdTest {
     rig.run(1);
     rig.await(rig.otherRouter.write(List.of(delete.arrived(last))));
     for (int i = 0; i < deletes; i++) {
-      assertThat(Rig.status(rig.write(delete.arrived(earlier)))).isNotEqualTo(429);
+      superseded(rig.write(delete.arrived(earlier)));
     }
 
-    assertThat(rig.write(rig.op("a", "earlier").arrived(earlier))).isEqualTo(WriteErrors.LATE);
+    superseded(rig.write(rig.op("a", "earlier").arrived(earlier)));
     rig.await(rig.otherRouter.write(List.of(rig.op("a", "last").arrived(last))));
 
     assertThat(rig.get("a")).isEqualTo("last");
@@ -126,13 +125,11 @@ class BusyIdTest {
     var replacing = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
     rig.run(0.05);
     var deleting = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
-    rig.run(0.05);
-    var editing = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
-    written(rig.write(rig.op("a", "edited").arrived(editing)));
     written(rig.write(delete.arrived(replacing)));
-    rig.write(delete.arrived(deleting));
+    written(rig.write(delete.arrived(deleting)));
 
-    assertThat(rig.write(rig.op("a", "back").arrived(replacing))).isEqualTo(WriteErrors.LATE);
+    superseded(rig.write(rig.op("a", "back").arrived(replacing)));
+    assertThat(rig.get("a")).isEqualTo("absent");
   }
 
   @Test

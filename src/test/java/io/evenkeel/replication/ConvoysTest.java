@@ -1,6 +1,7 @@
 package io.evenkeel.replication;
 
 import static io.evenkeel.replication.Rig.status;
+import static io.evenkeel.replication.Rig.superseded;
 import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,7 +58,8 @@ class ConvoysTest {
   @Test
   void noneJoinsThoseThatABulkAlreadyFollows() {
     var before = List.of(edit("one"), edit("two"));
-    var bulk = rig.router.write(List.of(rig.op("a", "three"), rig.op("b", "other")));
+    var bulk =
+        rig.router.write(List.of(arrived(rig.op("a", "three")), arrived(rig.op("b", "other"))));
 
     assertThat(written(rig.await(edit("four"))).version()).isEqualTo(5);
     assertThat(before).allMatch(CompletableFuture::isDone);
@@ -94,13 +96,12 @@ class ConvoysTest {
   }
 
   @Test
-  void aLeaderRefusesOneThatFollowsALaterOneInItsPart() {
+  void aLeaderSupersedesOneThatFollowsALaterOneInItsPart() {
     WriteOp held = arrived(rig.op("a", "held up"));
     rig.run(0.3);
     WriteOp delete = arrived(WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE));
 
-    assertThat(rig.await(rig.router.write(List.of(delete, held))).getLast())
-        .isEqualTo(WriteErrors.LATE);
+    superseded(rig.await(rig.router.write(List.of(delete, held))).getLast());
     assertThat(rig.get("a")).isEqualTo("absent");
   }
 
@@ -135,7 +136,8 @@ class ConvoysTest {
 
     var results = held.stream().map(rig::send).toList();
 
-    assertThat(results.stream().map(rig::await)).containsOnly(WriteErrors.LATE);
+    results.forEach(result -> superseded(rig.await(result)));
+    assertThat(rig.get("a")).isEqualTo("newer");
     assertThat(rig.entries() - before).as("the first write's, and the convoy's").isEqualTo(2);
   }
 

@@ -1,12 +1,12 @@
 package io.evenkeel.replication;
 
+import static io.evenkeel.replication.Rig.superseded;
 import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ class HeldUpWritesTest {
     rig.run(0.3);
     written(write(rig.otherRouter, delete("a")));
 
-    assertThat(rig.await(edit)).isEqualTo(WriteErrors.LATE);
+    superseded(rig.await(edit));
     assertThat(rig.get("a")).isEqualTo("absent");
   }
 
@@ -47,7 +47,7 @@ class HeldUpWritesTest {
     written(write(sameRouter ? rig.router : rig.otherRouter, rig.op("a", "newer")));
     rig.run(10);
 
-    assertThat(rig.write(delete)).isEqualTo(WriteErrors.LATE);
+    superseded(rig.write(delete));
     assertThat(rig.get("a")).isEqualTo("newer");
     written(write(rig.router, delete("a")));
   }
@@ -76,7 +76,7 @@ class HeldUpWritesTest {
     rig.kill(rig.leader());
     rig.run(5);
 
-    assertOnlyTheFirstIsLate(edits);
+    assertThat(sendWhileOnlyTheFirstIsLate(edits)).isEqualTo(WriteErrors.LATE);
   }
 
   @Test
@@ -98,7 +98,8 @@ class HeldUpWritesTest {
   @ValueSource(booleans = {false, true})
   void aRestartOfAllMembersForgetsNoLaterRequestAndRefusesNoOtherId(boolean noop) {
     rig.run(60);
-    List<WriteOp> edits = arrivedEdits();
+    // Deletes, since a listing might undo a delete by query that the members have forgotten.
+    List<WriteOp> deletes = Stream.of("a", "b").map(id -> arrived(rig.router, delete(id))).toList();
     rig.run(0.3);
     if (noop) {
       settle(List.of("a"));
@@ -107,8 +108,22 @@ class HeldUpWritesTest {
     }
     rig.restartAll(5);
 
-    assertThat(rig.await(rig.router.write(edits)).getFirst()).isEqualTo(WriteErrors.LATE);
-    assertThat(Stream.of("a", "b").map(rig::get)).containsExactly("first", "edited");
+    assertThat(rig.await(rig.router.write(deletes)).getFirst()).isEqualTo(WriteErrors.LATE);
+    assertThat(Stream.of("a", "b").map(rig::get)).containsExactly("first", "absent");
+  }
+
+  @Test
+  void norAListingThatCameOnceTheyHadStarted() {
+    List.of(0, 1, 2).forEach(rig::losePower);
+    rig.run(1);
+    List.of(0, 1).forEach(rig::start);
+    rig.run(0.1);
+    rig.start(2);
+    rig.run(0.1);
+    WriteOp put = arrived(rig.router, rig.op("c", "new"));
+    rig.settle();
+
+    written(rig.write(put));
   }
 
   @Test
@@ -117,7 +132,7 @@ class HeldUpWritesTest {
     rig.run(0.3);
     written(write(rig.otherRouter, delete("a")));
 
-    assertOnlyTheFirstIsLate(edits);
+    superseded(sendWhileOnlyTheFirstIsLate(edits));
   }
 
   /** Its client sends the late one again, which must not then follow the other. */
@@ -131,7 +146,7 @@ class HeldUpWritesTest {
     bulk.add(rig.op("a", "merged").arrived(merging));
     bulk.add(arrived(rig.router, rig.op("b", "edited")));
     rig.run(0.3);
-    written(write(rig.otherRouter, rig.op("a", "newer")));
+    written(updateLater("newer", "{'pay': 1}"));
 
     List<WriteResult> results = rig.await(rig.router.write(bulk));
 
@@ -178,12 +193,13 @@ class HeldUpWritesTest {
   }
 
   @Test
-  void writesThatRaceMayComeInEitherOrder() {
+  void ofWritesThatRaceTheLaterStaysAndNeitherIsRefused() {
     WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
     rig.run(0.1);
     written(write(rig.otherRouter, rig.op("a", "other")));
 
-    written(rig.write(edit));
+    superseded(rig.write(edit));
+    assertThat(rig.get("a")).isEqualTo("other");
   }
 
   @ParameterizedTest
@@ -200,7 +216,7 @@ class HeldUpWritesTest {
     }
     var results = rig.await(rig.router.write(together ? List.of(merge, delete) : List.of(delete)));
 
-    assertThat(results.getLast()).isEqualTo(WriteErrors.LATE);
+    superseded(results.getLast());
     assertThat(rig.get("a")).isEqualTo("merged");
   }
 
@@ -216,7 +232,8 @@ class HeldUpWritesTest {
     rig.world.holdBulk(new Address("router-0", 1), Duration.ofMillis(800));
     written(rig.write(merge));
 
-    assertThat(rig.write(delete)).isEqualTo(WriteErrors.LATE);
+    superseded(rig.write(delete));
+    assertThat(rig.get("a")).isEqualTo("merged");
   }
 
   @Test
@@ -278,7 +295,7 @@ class HeldUpWritesTest {
     WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
     rig.run(0.3);
     written(write(rig.otherRouter, delete("a")));
-    for (int number = 0; number < 11_000; number++) {
+    for (int number = 0; number < 15_000; number++) {
       var _ = rig.send(arrived(rig.router, rig.op("other-" + number, "text")));
     }
     rig.run(10);
@@ -309,7 +326,7 @@ class HeldUpWritesTest {
     rig.run(0.3 - patienceSeconds);
     rig.node(rig.router).resume();
 
-    assertThat(rig.write(edit)).isEqualTo(WriteErrors.LATE);
+    superseded(rig.write(edit));
     assertThat(rig.get("a")).isEqualTo(later);
   }
 
@@ -321,7 +338,6 @@ class HeldUpWritesTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0.09, 0.2})
-  @KnownBug(value = "k4-write-delayed-before-its-router", failsAt = "the later write")
   void norAnEdit(double patienceSeconds) {
     assertASlowEditGivesWay(patienceSeconds, "newer");
   }
@@ -335,46 +351,51 @@ class HeldUpWritesTest {
     WriteResult result = rig.write(edit);
 
     assertThat(rig.get("a")).as("the later write").isEqualTo(later);
-    assertThat(result).isEqualTo(WriteErrors.LATE);
+    superseded(result);
   }
 
   @Test
-  void anUpdateWithRetriesIsMergedHoweverLongItHasRaced() {
-    WriteOp update = update("a");
+  void anUpdateIsMergedWithThoseOfOtherFieldsHoweverLongItHasRaced() {
+    WriteOp.Arrival request = now(rig.router);
     rig.run(8);
-    written(write(rig.otherRouter, rig.op("a", "newer")));
+    written(updateLater("newer", "{'views': 1}"));
     rig.world.holdBulk(new Address("router-0", 1), Duration.ofMillis(800));
 
-    written(rig.write(update));
+    written(rig.write(rig.update("a", "merged", "{'pay': 1}", request)));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"paused router", "cut", "long wait"})
-  void butNotOnceItIsHeldUp(String fault) {
+  @ValueSource(strings = {"paused router", "cut", "long wait", "none"})
+  void butItUndoesNoLaterWriteOfItsOwnFields(String fault) {
     written(write(rig.router, rig.op("b", "for a reading of the leader's clock")));
     var router = new Address("router-0", 1);
-    WriteOp update = update("a");
+    WriteOp.Arrival request = now(rig.router);
     switch (fault) {
       case "paused router" -> rig.node(rig.router).pause();
       case "cut" -> rig.world.isolate(router);
-      default -> rig.world.holdBulk(router, Duration.ofSeconds(6));
+      case "long wait" -> rig.world.holdBulk(router, Duration.ofSeconds(6));
+      default -> {}
     }
-    var result = rig.send(update);
     rig.run(0.1);
     written(write(rig.otherRouter, rig.op("a", "newer")));
+    WriteOp update = rig.update("a", "merged", "{'pay': 1}", request);
+    var result = rig.send(update);
     rig.run(0.45);
     if (!fault.equals("long wait")) {
       rig.node(rig.router).resume();
       rig.heal();
     }
 
-    assertThat(rig.await(result)).isEqualTo(WriteErrors.LATE);
-    assertThat(rig.write(update)).as("its next pass").isEqualTo(WriteErrors.LATE);
-
-    WriteOp sentAgain = update("a");
-    rig.run(0.5);
-    written(write(rig.otherRouter, rig.op("a", "newest")));
-    written(rig.write(sentAgain));
+    for (WriteResult reply : List.of(rig.await(result), rig.write(update))) {
+      if (fault.equals("long wait")) {
+        // The clocks may have drifted by more than lay between the two.
+        assertThat(reply).isEqualTo(WriteErrors.LATE);
+      } else {
+        superseded(reply);
+      }
+    }
+    assertThat(rig.get("a")).isEqualTo("newer");
+    written(rig.write(rig.update("a", "sent again", "{'pay': 1}", now(rig.router))));
   }
 
   @ParameterizedTest
@@ -413,8 +434,8 @@ class HeldUpWritesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, absent", "false, new"})
-  void aNewIdGivesWayToALaterWriteByQueryIfItIsHeldUp(boolean paused, String found) {
+  @ValueSource(booleans = {false, true})
+  void aNewIdGivesWayToALaterWriteByQuery(boolean paused) {
     WriteOp put = arrived(rig.router, rig.op("c", "new"));
     if (paused) {
       rig.node(rig.router).pause();
@@ -423,21 +444,9 @@ class HeldUpWritesTest {
     var query = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
     rig.await(rig.otherRouter.settleAll(rig.indexId(), query, DeleteQuery.ANY, Permit.ALWAYS));
     rig.node(rig.router).resume();
-    var _ = rig.write(put);
 
-    assertThat(rig.get("c")).isEqualTo(found);
-  }
-
-  @Test
-  @KnownBug(value = "k4-write-delayed-before-its-router", failsAt = "the deleted listing")
-  void aWriteThatAProxyHeldBackDoesNotUndoADelete() {
-    WriteOp inTheProxy = rig.op("a", "edited");
-    rig.run(1);
-    written(write(rig.otherRouter, delete("a")));
-    rig.run(1);
-    var _ = write(rig.router, inTheProxy);
-
-    assertThat(rig.get("a")).as("the deleted listing").isEqualTo("absent");
+    assertThat(rig.write(put)).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.get("c")).isEqualTo("absent");
   }
 
   @Test
@@ -459,15 +468,14 @@ class HeldUpWritesTest {
   }
 
   @Test
-  @KnownBug(value = "given-up-write-follows-delete-by-query", failsAt = "the given-up listing")
   void andOneWhoseMembersAllRestartedAtOnce() {
     assertADeleteByQueryOutlasts(() -> rig.restartAll(1));
   }
 
   @Test
-  void aNewIdThatHasWaitedForTheCoordinatorsGivesWayToADeleteByQuery() {
+  void aNewIdThatIsOnlySlowGivesWayToADeleteByQuery() {
     var request = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
-    WriteOp put = rig.op("c", "new").arrived(request.afterLongWait());
+    WriteOp put = rig.op("c", "new").arrived(request);
     rig.run(1);
     var query = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
     rig.await(rig.otherRouter.settleAll(rig.indexId(), query, DeleteQuery.ANY, Permit.ALWAYS));
@@ -477,14 +485,17 @@ class HeldUpWritesTest {
     assertThat(rig.get("c")).as("the given-up listing").isEqualTo("absent");
   }
 
-  @Test
-  @KnownBug(value = "reload-gives-way-to-its-earlier-delete", failsAt = "the reloaded listing")
-  void butNotToOneThatHadEndedBeforeItCame() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotToOneThatHadEndedBeforeItCame(boolean failover) {
     var query = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
     rig.await(rig.router.settleAll(rig.indexId(), query, DeleteQuery.ANY, Permit.ALWAYS));
     var request = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
+    if (failover) {
+      rig.kill(rig.leader());
+    }
     rig.run(30);
-    var _ = rig.write(rig.op("c", "new").arrived(request.afterLongWait()));
+    var _ = rig.write(rig.op("c", "new").arrived(request));
 
     assertThat(rig.get("c")).as("the reloaded listing").isEqualTo("new");
   }
@@ -513,15 +524,20 @@ class HeldUpWritesTest {
     return Stream.of("a", "b").map(id -> arrived(rig.router, rig.op(id, "edited"))).toList();
   }
 
-  private void assertOnlyTheFirstIsLate(List<WriteOp> edits) {
-    assertThat(rig.await(rig.router.write(edits)).getFirst()).isEqualTo(WriteErrors.LATE);
+  private WriteResult sendWhileOnlyTheFirstIsLate(List<WriteOp> edits) {
+    WriteResult first = rig.await(rig.router.write(edits)).getFirst();
     assertThat(rig.get("a")).isEqualTo("absent");
     assertThat(rig.get("b")).isEqualTo("edited");
+    return first;
   }
 
-  private WriteOp update(String id) {
-    return rig.op(id, "merged")
-        .arrived(new WriteOp.Arrival(rig.nowNanos(rig.router), true).merging());
+  private WriteResult updateLater(String text, String changes) {
+    WriteOp update = rig.update("a", text, changes, now(rig.otherRouter));
+    return rig.await(rig.otherRouter.write(List.of(update))).getFirst();
+  }
+
+  private WriteOp.Arrival now(DocumentClient router) {
+    return new WriteOp.Arrival(rig.nowNanos(router), true);
   }
 
   private WriteOp delete(String id) {
@@ -529,7 +545,7 @@ class HeldUpWritesTest {
   }
 
   private WriteOp arrived(DocumentClient router, WriteOp op) {
-    return op.arrived(new WriteOp.Arrival(rig.nowNanos(router), true));
+    return op.arrived(now(router));
   }
 
   private WriteResult write(DocumentClient router, WriteOp op) {

@@ -26,6 +26,11 @@ class RacingWritesTest {
     long version() {
       return result.join() instanceof WriteResult.Written written ? written.version() : 0;
     }
+
+    boolean isSuperseded() {
+      return result.join() instanceof WriteResult.Written written
+          && written.effect() == WriteResult.Effect.NOOP;
+    }
   }
 
   static IntStream seeds() {
@@ -34,7 +39,7 @@ class RacingWritesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void noWriteReplacesThatOfARequestWhichCameWellAfterIt(int seed) {
+  void noWriteReplacesThatOfARequestWhichCameAfterIt(int seed) {
     var rig = new Rig(3, 1, seed);
     var random = new Random(seed);
     var requests = new ArrayList<Request>();
@@ -56,15 +61,21 @@ class RacingWritesTest {
       rig.run(STEP_SECONDS);
     }
 
-    assertThat(requests.stream().map(each -> rig.await(each.result))).contains(WriteErrors.LATE);
-    requests.removeIf(each -> each.version() == 0);
+    requests.forEach(each -> rig.await(each.result));
+    List<Request> superseded = requests.stream().filter(Request::isSuperseded).toList();
+    requests.removeIf(each -> each.version() == 0 || each.isSuperseded());
+    assertThat(superseded).isNotEmpty();
+    for (Request each : superseded) {
+      assertThat(requests)
+          .as("a write that replaced it")
+          .anyMatch(later -> later.cameNanos > each.cameNanos && later.version() <= each.version());
+    }
     assertThat(requests).hasSizeGreaterThan(20);
     requests.sort(Comparator.comparingLong(Request::version));
     long latestNanos = 0;
     for (Request each : requests) {
       latestNanos = Math.max(latestNanos, each.cameNanos);
-      assertThat(latestNanos - each.cameNanos)
-          .isLessThanOrEqualTo(Timing.promise(Timing.SIMULTANEOUS));
+      assertThat(latestNanos - each.cameNanos).isLessThanOrEqualTo(Timing.ARRIVAL_TICK);
     }
   }
 

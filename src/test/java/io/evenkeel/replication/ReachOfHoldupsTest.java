@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import static io.evenkeel.replication.Rig.superseded;
 import static io.evenkeel.replication.Rig.written;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Which stalls hold a write up, and which later requests are no concern of it. */
+/** Which later requests a write that is held up gives way to, and which are no concern of it. */
 class ReachOfHoldupsTest {
   private final Rig rig = new Rig();
 
@@ -25,7 +26,7 @@ class ReachOfHoldupsTest {
   @CsvSource({"1, 0.6", "300, 1.6"})
   void anUpdateWhoseReadWasCutOffUndoesNoLaterWrite(int count, double cutSeconds) {
     rig.put("0", "first");
-    WriteOp update = rig.op("0", "merged").arrived(now(rig.router).merging());
+    WriteOp.Arrival request = now(rig.router);
     rig.world.isolate(rig.node(rig.router).self());
     List<String> ids = IntStream.range(0, count).mapToObj(Integer::toString).toList();
     var read = rig.router.read(rig.indexId(), ids, Duration.ofSeconds(10));
@@ -35,12 +36,9 @@ class ReachOfHoldupsTest {
     rig.await(read);
     rig.run(0.2);
 
-    assertThat(rig.write(update)).isEqualTo(WriteErrors.LATE);
-
-    WriteOp sentAgain = rig.op("0", "merged").arrived(now(rig.router).merging());
-    rig.run(0.5);
-    writeLater("0");
-    written(rig.write(sentAgain));
+    superseded(rig.write(rig.update("0", "merged", "{'pay': 1}", request)));
+    assertThat(rig.get("0")).isEqualTo("newer");
+    written(rig.write(rig.update("0", "sent again", "{'pay': 1}", now(rig.router))));
   }
 
   @Test
@@ -101,19 +99,19 @@ class ReachOfHoldupsTest {
   }
 
   @Test
-  void aRequestIsNotHeldUpForSharingAPartWithOneThatIs() {
-    WriteOp heldUp = rig.op("a", "held up").arrived(now(rig.router));
+  void aRequestIsNotLateForSharingAPartWithOneThatIs() {
+    WriteOp late = rig.op("a", "late").arrived(now(rig.router));
     rig.node(rig.router).pause();
     rig.run(0.5);
-    rig.node(rig.router).resume();
-    rig.run(0.2);
-    WriteOp racing = rig.op("a", "racing").arrived(now(rig.router));
-    rig.run(0.1);
     writeLater("a");
+    rig.node(rig.router).resume();
+    WriteOp last = rig.op("a", "last").arrived(now(rig.router));
 
-    assertThat(rig.await(rig.router.write(List.of(heldUp, racing))))
-        .extracting(Rig::status)
-        .containsExactly(429, 200);
+    List<WriteResult> results = rig.await(rig.router.write(List.of(late, last)));
+
+    superseded(results.getFirst());
+    written(results.getLast());
+    assertThat(rig.get("a")).isEqualTo("last");
   }
 
   @Test
@@ -149,14 +147,15 @@ class ReachOfHoldupsTest {
   void aRequestThatHasWaitedForTheCoordinatorsGivesWayToTheDeletionOfItsIndex() {
     rig.run(3);
     long index = rig.indexId();
-    WriteOp.Arrival request = now(rig.router).afterLongWait();
+    WriteOp.Arrival request = now(rig.router);
     WriteOp question = WriteOp.delete(index, 0, "new", Condition.NEVER);
     rig.run(1);
     rig.coordinator.apply(new Command.DeleteIndex(index));
     rig.run(1);
 
     assertThat(rig.write(question.arrived(request))).isEqualTo(WriteErrors.LATE);
-    assertThat(rig.write(question.arrived(request.merging()))).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.write(question.arrived(request.setting(Rig.fields("{}")))))
+        .isEqualTo(WriteErrors.LATE);
     assertThat(ask(index, request, "new")).as("if its alias has moved").containsExactly(409);
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.http.Json;
 import io.evenkeel.map.Bypass;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
@@ -285,9 +286,29 @@ final class Rig {
     return ids;
   }
 
+  /** Requires the reply of a write that was stored. */
   static WriteResult.Written written(WriteResult result) {
     assertThat(result).isInstanceOf(WriteResult.Written.class);
+    assertThat(((WriteResult.Written) result).effect()).isNotEqualTo(WriteResult.Effect.NOOP);
     return (WriteResult.Written) result;
+  }
+
+  /** Requires the reply of a write that later ones have replaced. */
+  static WriteResult.Written superseded(WriteResult result) {
+    assertThat(result).isInstanceOf(WriteResult.Written.class);
+    assertThat(((WriteResult.Written) result).effect()).isEqualTo(WriteResult.Effect.NOOP);
+    return (WriteResult.Written) result;
+  }
+
+  /** An update of the fields in that JSON, as a router sends it once it has read the listing. */
+  WriteOp update(String id, String text, String changes, WriteOp.Arrival request) {
+    Listing read = requireNonNull(stored(leader(), id));
+    return op(id, text, new Condition.IfSeqNo(read.seqNo(), read.term()))
+        .arrived(request.setting(fields(changes)));
+  }
+
+  static Fields fields(String changes) {
+    return Fields.of(Json.parseObject(changes.replace('\'', '"').getBytes(UTF_8)));
   }
 
   static int status(WriteResult result) {

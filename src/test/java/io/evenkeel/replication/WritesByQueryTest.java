@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a write by query learns from the groups at its start, and what that costs. */
@@ -109,6 +110,17 @@ class WritesByQueryTest {
         .filteredOn(listing -> Versions.isAddedSince(start, listing))
         .extracting(Listing::id)
         .containsExactly("d");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0.1", "true, 0.1", "true, 5"})
+  void itSparesAWriteThatCameJustAfterIt(boolean sameRouter, double heldSeconds) {
+    var request = request(rig);
+    rig.run(0.02);
+    put(sameRouter ? rig.router : rig.otherRouter, "a", "meanwhile");
+    rig.run(heldSeconds);
+
+    assertThat(touchedSince(start(request), "a", "b")).containsExactly("a");
   }
 
   @Test

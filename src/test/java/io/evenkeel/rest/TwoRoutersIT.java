@@ -185,7 +185,7 @@ class TwoRoutersIT {
       cluster.send("DELETE", "/jobs/_doc/1", "").orThrow();
       socket.getOutputStream().write("{}".getBytes(UTF_8));
 
-      assertThat(reply.readAllAsString()).contains("HTTP/1.1 429", "a later request");
+      assertThat(reply.readAllAsString()).contains("HTTP/1.1 200", "\"result\":\"noop\"");
     }
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
   }
@@ -255,7 +255,7 @@ class TwoRoutersIT {
       }
 
       assertThat(new String(held.getInputStream().readAllBytes(), UTF_8))
-          .contains("a later request");
+          .contains("\"_id\":\"1\",\"_version\":2,\"result\":\"noop\"");
     }
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
   }

@@ -60,7 +60,6 @@ final class PendingPart {
   private int kept;
 
   private final Map<Obstacle, Integer> declines = new TreeMap<>();
-  private long firstDueNanos;
   private long firstSentNanos;
   private long lastExpiryNanos;
   private long startedNanos;
@@ -120,14 +119,12 @@ final class PendingPart {
     next.start(nowNanos);
     next.open.addAll(open);
     next.lastExpiryNanos = lastExpiryNanos;
-    next.firstDueNanos = firstDueNanos;
     next.startedNanos = startedNanos;
     next.heardNanos = heardNanos;
     return next;
   }
 
   void start(long nowNanos) {
-    firstDueNanos = nowNanos;
     startedNanos = nowNanos;
     progressed(nowNanos);
     heardNanos = nowNanos;
@@ -177,10 +174,6 @@ final class PendingPart {
   void reassured(long nowNanos) {
     heardNanos = nowNanos;
     dueNanos = nowNanos + Timing.RESEND;
-  }
-
-  long underWayFor(long nowNanos) {
-    return nowNanos - firstDueNanos;
   }
 
   /** How long no leader has said that it holds the part. */

@@ -28,7 +28,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +87,6 @@ final class ReadSender {
   private final WatchedClock watched;
   private final Network network;
   private final Lateness lateness;
-  private final Holdups holdups;
   private final MapSource maps;
   private final ListingCache cache;
   private final ReadRoom room;
@@ -114,7 +112,6 @@ final class ReadSender {
       Executor asker,
       Network network,
       Lateness lateness,
-      Holdups holdups,
       MapSource maps,
       ListingCache cache,
       ReadRoom room) {
@@ -124,7 +121,6 @@ final class ReadSender {
     this.asker = asker;
     this.network = network;
     this.lateness = lateness;
-    this.holdups = holdups;
     this.maps = maps;
     watched = new WatchedClock(loop);
     // A random start keeps a reply meant for an earlier run from matching a message of this one.
@@ -382,7 +378,6 @@ final class ReadSender {
     long now = watched.nowNanos();
     sent.values().removeIf(message -> message.retried && now - message.atNanos > FORGOTTEN);
     sent.values().forEach(message -> retryIfOverdue(map, message, now));
-    watchSlowReads(map, now);
     for (Lookup lookup : postponed) {
       if (lookup.open() && now >= lookup.dueNanos) {
         retry(map, lookup);
@@ -395,26 +390,6 @@ final class ReadSender {
     if (sweeping) {
       loop.schedule(SWEEP, this::sweep);
     }
-  }
-
-  private void watchSlowReads(ClusterMap map, long now) {
-    record Source(long indexId, int group, int leader) {}
-    Stream<Lookup> unanswered =
-        sent.values().stream()
-            .filter(
-                each ->
-                    now - each.atNanos > (each.to.bulky ? Timing.RESEND : Timing.TICK.toNanos()))
-            .flatMap(each -> each.lookups.stream());
-    Stream.concat(unanswered, postponed.stream())
-        .filter(lookup -> lookup.open() && !lookup.wanted.namesAVersion())
-        .map(
-            lookup -> {
-              Group group = map.groupOf(lookup.hash);
-              return new Source(lookup.read.indexId, group.id(), group.leader());
-            })
-        .distinct()
-        .forEach(
-            each -> holdups.watchRead(each.indexId, each.group, map.server(each.leader).address()));
   }
 
   private boolean hasExpired(PendingRead read, long nowNanos) {

@@ -82,7 +82,6 @@ public final class RemoteDocuments implements DocumentClient {
             loops.asker,
             network,
             calls.lateness(),
-            writes.holdups,
             maps,
             new ListingCache(CACHE_BYTES),
             new ReadRoom(memory));

@@ -103,7 +103,6 @@ final class WriteSender {
   private final Reminders reminders;
   private final ServerClocks clocks;
   private final SlowWrites slowWrites;
-  final Holdups holdups;
   private final Detours detours = new Detours();
   private final long router;
   private final Map<Lane, Window> windows = new HashMap<>();
@@ -125,7 +124,6 @@ final class WriteSender {
     this.maps = maps;
     clocks = new ServerClocks(loop);
     slowWrites = new SlowWrites("write", loop);
-    holdups = new Holdups(loop, calls.lateness());
     router = loop.random().nextLong();
     network.listen(WriteReply.class, loop, this::receive);
     network.onUnreachable(loop, this::unreachable);
@@ -170,7 +168,7 @@ final class WriteSender {
             bulk,
             Stage.FRESH,
             request,
-            null,
+            loop.nowNanos() + 1,
             null);
     return send(part, ops.stream().mapToLong(WriteOp::bytes).sum(), permit, history).results;
   }
@@ -339,7 +337,7 @@ final class WriteSender {
         Part part = pending.due(now, epoch);
         if (part != null) {
           pending.sent(attempt.number(), epoch, now);
-          parts.add(holdups.marked(part));
+          parts.add(part);
           bytes += pending.bytes;
         }
       }
@@ -477,7 +475,6 @@ final class WriteSender {
     long now = loop.nowNanos();
     ClusterMap map = maps.current();
     Group group = map.group(pending.part.group());
-    holdups.watch(pending, map.server(group.leader()).address());
     Ranges ranges = map.ranges();
     if (ranges.depth(group.id()) != pending.part.depth()) {
       finish(pending);

@@ -5,7 +5,6 @@ import static io.evenkeel.replication.Condition.NoIndex.INDEX_ID;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.replication.ClientMessage.Part;
-import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
@@ -66,22 +65,24 @@ final class AbsentIndexes {
   }
 
   /** Judges a question, or notes a delete that met no index. */
-  Verdict decide(
-      WriteOp op, WriteOp.Arrival request, Part part, Dates dates, LaterDeletes deletes) {
+  Verdict decide(WriteOp op, WriteOp.Arrival request, Dates dates, LaterDeletes deletes) {
     Stamps last = leader.recent.last(op.indexId(), keyOf(op));
+    Verdict verdict = last == null ? Verdict.IN_TIME : dates.judge(request, last);
     if (op.condition() instanceof Condition.NoIndex missing && missing.deletes()) {
-      note(op, dates.written(request, last));
+      note(op, dates.written(request, last, verdict == Verdict.IN_TIME));
       return Verdict.IN_TIME;
     }
-    if (isInDoubt(op, dates.laterFrom(request, part), dates.now(), deletes)) {
-      return part.stage() == Stage.FRESH ? Verdict.VAGUE : Verdict.LATE;
+    if (isInDoubt(op, dates.laterFrom(request), dates.now())) {
+      return dates.canImprove() ? Verdict.VAGUE : Verdict.LATE;
     }
-    Verdict verdict = last == null ? Verdict.IN_TIME : dates.judge(request, last, part, true);
+    if (op.indexId() != INDEX_ID) {
+      verdict = verdict.and(deletes.judge(op, request));
+    }
     followMap();
     Long deletion = op.condition().equals(Condition.NEVER) ? deletedAt.get(op.indexId()) : null;
-    return verdict != Verdict.IN_TIME || deletion == null
+    return deletion == null
         ? verdict
-        : dates.judge(request, new Stamps(0, deletion, deletion, 0, 0, 0), part, true);
+        : verdict.and(dates.judge(request, new Asked(deletion, 0, 0)));
   }
 
   /** The followers learn its date with the part's entry, in case one of them leads next. */
@@ -92,12 +93,12 @@ final class AbsentIndexes {
   }
 
   /** Whether a request that came after that time may have dealt with the id, and left no stamps. */
-  private boolean isInDoubt(WriteOp op, long time, long now, LaterDeletes deletes) {
+  private boolean isInDoubt(WriteOp op, long time, long now) {
     boolean forgotten = leader.recent.mayLack(op.indexId(), time, now);
     long serverNanos = leader.serverNanos(time);
     return op.indexId() == INDEX_ID
         ? forgotten && !leader.member.deletes.after(INDEX_ID, serverNanos).isEmpty()
-        : forgotten || deletes.mayMatch(op, serverNanos);
+        : forgotten;
   }
 
   private static long keyOf(WriteOp op) {

@@ -10,6 +10,7 @@ import io.evenkeel.replication.ClientMessage.WriteReply;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.log.RouterClocks.Sent;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.ReadAhead;
 import io.evenkeel.replication.member.RecentDeletes.Delete;
@@ -107,7 +108,7 @@ public final class Admissions {
     if (expiries.putIfAbsent(attempt.attempt(), attempt.expiresNanos()) != null) {
       return;
     }
-    long sentBy = clocks.sentBy(attempt, host.now());
+    Sent sending = clocks.date(attempt, host.now());
     var offers = new ArrayList<Offer>();
     var declined = new ArrayList<Verdict>();
     for (Part sent : attempt.parts()) {
@@ -118,8 +119,8 @@ public final class Admissions {
               : take(
                   leader,
                   sent,
-                  part -> offers.add(new Offer(from, attempt, sentBy, part, leader)),
-                  part -> queue(from, attempt.withoutParts(), sentBy, part, leader));
+                  part -> offers.add(new Offer(from, attempt, sending, part, leader)),
+                  part -> queue(from, attempt.withoutParts(), sending, part, leader));
       if (obstacle != null) {
         declined.add(new Verdict.Declined(sent.request(), obstacle));
       }
@@ -138,13 +139,13 @@ public final class Admissions {
     return leader != null && leader.member.depth() == part.depth() ? leader : null;
   }
 
-  private void queue(Address from, WriteAttempt attempt, long sentBy, Part part, Leader leader) {
+  private void queue(Address from, WriteAttempt attempt, Sent sending, Part part, Leader leader) {
     var asker = new Asker(from, attempt.attempt());
     waiting.add(
         leader.workload,
         part,
         kept.waitsSince(part, host.now()),
-        () -> begin(List.of(new Offer(from, attempt, sentBy, part, leader))),
+        () -> begin(List.of(new Offer(from, attempt, sending, part, leader))),
         why -> declineSoon(asker, new Verdict.Declined(part.request(), why)));
   }
 
@@ -253,7 +254,7 @@ public final class Admissions {
       return obstacle;
     }
     offer.cameAt = Math.min(offer.cameAt, leader.retries.cameAt(part, leader.clockNanos()));
-    Dates dates = leader.datesOf(attempt, offer.sentByNanos, offer.cameAt);
+    Dates dates = leader.datesOf(attempt, part, offer.sending, offer.cameAt);
     boolean held = leader.retries.holdsUp(part, offer.cameAt);
     if (held) {
       obstacle = Obstacle.OVERTAKEN;
@@ -309,15 +310,21 @@ public final class Admissions {
     // A vague date would make earlier writes look like later ones.
     if (start != null
         && part.stage() == Stage.FRESH
-        && start.writtenAt() - start.askedAt() > Timing.SIMULTANEOUS) {
+        && start.writtenAt() - start.askedAt() > Timing.VAGUEST) {
       return Obstacle.VAGUE;
     }
     if (part.settlesAll()) {
       leader.barriers.raiseAll(dates.now());
     }
     if (part.deleting() != null) {
-      long askedNanos = leader.serverNanos(dates.written(part.settler(), null).askedAt());
-      leader.member.deletes.add(new Delete(part.indexId(), askedNanos, part.deleting()));
+      Asked asked = dates.asked(part.settler());
+      leader.member.deletes.add(
+          new Delete(
+              part.indexId(),
+              leader.serverNanos(asked.by()),
+              asked.router(),
+              asked.routerNanos(),
+              part.deleting()));
     }
     part.settled()
         .forEach(id -> leader.barriers.raise(new ListingId(part.indexId(), id), dates.now()));
@@ -376,7 +383,7 @@ public final class Admissions {
   private final class Offer implements Parked.Attempt {
     private final Address from;
     private final WriteAttempt attempt;
-    private final long sentByNanos;
+    private final Sent sending;
     private final Part part;
     private final StoredVersions stored;
     private final LaterDeletes deletes;
@@ -390,14 +397,14 @@ public final class Admissions {
     /** When its part was first tried, on that leader's clock. */
     private long cameAt = Long.MAX_VALUE;
 
-    Offer(Address from, WriteAttempt attempt, long sentByNanos, Part part, Leader leader) {
+    Offer(Address from, WriteAttempt attempt, Sent sending, Part part, Leader leader) {
       this.from = from;
       this.attempt = attempt.withoutParts();
-      this.sentByNanos = sentByNanos;
+      this.sending = sending;
       this.part = part;
       this.leader = leader;
       stored = new StoredVersions(leader, part);
-      deletes = new LaterDeletes(leader, part, leader.datesOf(attempt, sentByNanos, cameAt));
+      deletes = new LaterDeletes(leader, part, leader.datesOf(attempt, part, sending, cameAt));
       workload = leader.workload;
       job = workload.begin(part, host.now());
     }

@@ -1,7 +1,7 @@
 package io.evenkeel.replication.log;
 
-import io.evenkeel.replication.ClientMessage.Part;
-import io.evenkeel.replication.ClientMessage.Stage;
+import static io.evenkeel.replication.Timing.ARRIVAL_TICK;
+
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp.Arrival;
@@ -9,73 +9,128 @@ import io.evenkeel.store.Stamps;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts the requests of one attempt on their group's clock, and compares them with an id's {@link
- * Stamps}. A request is judged by the earliest time at which it can have come, and stored with the
- * latest. So no doubt hides a request that came over {@link Timing#SIMULTANEOUS} later.
+ * Puts the requests of one attempt on their group's clock, and compares them with others. The
+ * likeliest dates decide, and yet no doubt hides a request that came over {@link Timing#VAGUEST}
+ * later. One router's requests are compared on its own clock.
  *
+ * @param fresh whether its router would send it again for a better date
  * @param sentAt the attempt was sent no earlier
+ * @param sentAbout when, if the clocks run alike
  * @param sentBy nor later
  * @param cameAt when this leader first tried the part, in this attempt or an earlier one
  */
-record Dates(WriteAttempt attempt, long epoch, long sentAt, long sentBy, long now, long cameAt) {
+record Dates(
+    WriteAttempt attempt,
+    boolean fresh,
+    long epoch,
+    long sentAt,
+    long sentAbout,
+    long sentBy,
+    long now,
+    long cameAt) {
+  /** Where a request stands to others. Of several, the last in this order holds. */
   enum Verdict {
     IN_TIME,
     /** A new reading of the clock is to decide. */
     VAGUE,
-    LATE
+    LATE,
+    /** It is late, and would have left no trace if it had been in time. */
+    SUPERSEDED;
+
+    Verdict and(Verdict other) {
+      return compareTo(other) >= 0 ? this : other;
+    }
   }
 
   /**
-   * Whether the id was written for a later request. That may have come from this one's client,
-   * while a cut or a proxy hides its close from the router.
-   *
-   * @param revives whether the write would bring back a deleted listing, which no race excuses
+   * Whether the other request came later. That may be from this one's client, while a cut or a
+   * proxy hides its close from the router.
    */
-  Verdict judge(Arrival request, Stamps stored, Part part, boolean revives) {
-    boolean own = stored.router() == router() && stored.routerNanos() == request.nanos();
-    long allowed = revives ? Timing.ARRIVAL_TICK : tolerance(request, part);
-    long atWorst = stored.nanosAskedAfter(earliest(request.earliestNanos()));
-    if (own || atWorst <= allowed) {
+  Verdict judge(Arrival request, Asked other) {
+    long came = request.earliestNanos();
+    boolean sameRouter = other.router() == router();
+    long atWorst = other.by() - earliest(came);
+    if (atWorst <= ARRIVAL_TICK
+        || (sameRouter && other.routerNanos() - came <= ARRIVAL_TICK)
+        || isOwn(request, other)) {
       return Verdict.IN_TIME;
     }
-    if (stored.nanosAskedAfter(ifSentLast(request.earliestNanos())) > allowed) {
+    if (other.likely() - ifSent(sentBy, came) > ARRIVAL_TICK) {
       return Verdict.LATE;
     }
-    if (part.stage() == Stage.FRESH) {
+    if (canImprove()) {
       return Verdict.VAGUE;
     }
-    return atWorst > Timing.SIMULTANEOUS ? Verdict.LATE : Verdict.IN_TIME;
+    return sameRouter
+            || other.likely() - ifSent(sentAbout, came) > ARRIVAL_TICK
+            || atWorst > Timing.VAGUEST
+        ? Verdict.LATE
+        : Verdict.IN_TIME;
+  }
+
+  Verdict judge(Arrival request, Stamps stored) {
+    return judge(request, Asked.of(stored));
+  }
+
+  boolean isOwn(Arrival request, Asked other) {
+    return other.router() == router() && other.routerNanos() == request.nanos();
+  }
+
+  /** Whether another attempt could be dated much better. */
+  boolean canImprove() {
+    return fresh && sentBy - sentAt > ARRIVAL_TICK;
+  }
+
+  /**
+   * Whether the request can be put before another, which this leader logged at that time. The other
+   * must be the later. And this one must have come before that time, however the clocks have
+   * drifted: one that came afterwards may be from a client that had seen the other's outcome.
+   */
+  boolean mayGoBefore(Arrival request, Asked other, long loggedAt) {
+    boolean sameRouter = other.router() == router();
+    long came = request.latestNanos();
+    long lead =
+        (sameRouter ? other.routerNanos() - came : other.likely() - ifSent(sentAbout, came))
+            - other.heldNanos();
+    return (sameRouter && lead > ARRIVAL_TICK)
+        || (lead > 0 && latest(came) + ARRIVAL_TICK < loggedAt);
   }
 
   /** Any request that this one must give way to came after this time. */
-  long laterFrom(Arrival request, Part part) {
-    return earliest(request.earliestNanos()).askedAt() + tolerance(request, part);
+  long laterFrom(Arrival request) {
+    return earliest(request.earliestNanos()) + ARRIVAL_TICK;
   }
 
-  private static long tolerance(Arrival request, Part part) {
-    return part.isHeldUp(request) ? Timing.ARRIVAL_TICK : Timing.SIMULTANEOUS;
+  /** A write with no request counts as asked for when it was sent. */
+  Asked asked(@Nullable Arrival request) {
+    long came = request == null ? attempt.sentNanos() : request.nanos();
+    return new Asked(
+        ifSent(sentAbout, came),
+        ifSent(sentBy, came),
+        router(),
+        came,
+        request == null ? 0 : request.heldNanos());
   }
 
-  /** The stamps of a request that came then, if {@code sentBy} is exact and the clocks agree. */
-  private Stamps ifSentLast(long routerNanos) {
-    long askedAt = sentBy - (attempt.sentNanos() - routerNanos);
-    return new Stamps(epoch, now, askedAt, router(), routerNanos, 0);
-  }
-
-  /** An id's stamps once it is written for the request. Its {@code askedAt} never goes back. */
-  Stamps written(@Nullable Arrival request, @Nullable Stamps stored) {
-    long routerNanos = request == null ? attempt.sentNanos() : request.nanos();
-    long askedAt = latest(routerNanos);
-    if (stored != null) {
-      askedAt = Math.max(askedAt, stored.askedAt());
-      routerNanos += Math.max(0, stored.nanosAskedAfter(earliest(routerNanos)));
+  /**
+   * An id's stamps once it is written for the request. Its {@code askedAt} never goes back.
+   *
+   * @param last whether no later request has dealt with the id. Only then are the stamps the
+   *     request's own, which lets its next write follow
+   */
+  Stamps written(@Nullable Arrival request, @Nullable Stamps stored, boolean last) {
+    Asked asked = asked(request);
+    long askedAt = stored == null ? asked.by() : Math.max(asked.by(), stored.askedAt());
+    long routerNanos = asked.routerNanos();
+    if (stored != null && !last) {
+      routerNanos += Math.max(1, stored.nanosAskedAfter(stampsAtEarliest(routerNanos)));
     }
     return new Stamps(epoch, now, askedAt, router(), routerNanos, 0);
   }
 
   /** The same once the request has found it unchanged. */
-  Stamps touched(@Nullable Arrival request, Stamps stored) {
-    Stamps next = written(request, stored);
+  Stamps touched(@Nullable Arrival request, Stamps stored, boolean last) {
+    Stamps next = written(request, stored, last);
     long versionAge = stored.versionAge() + now - stored.loggedAt();
     return new Stamps(epoch, now, next.askedAt(), next.router(), next.routerNanos(), versionAge);
   }
@@ -87,22 +142,31 @@ record Dates(WriteAttempt attempt, long epoch, long sentAt, long sentBy, long no
    * @param ledFrom when this leader took over. The clock may have lost time until then
    */
   Stamps start(Arrival request, long ledFrom, long lastLoggedAt) {
-    Stamps first = earliest(request.earliestNanos());
+    long came = request.earliestNanos();
     long versionAge = Math.max(0, lastLoggedAt - Math.max(latest(request.nanos()), ledFrom));
-    return new Stamps(
-        epoch, lastLoggedAt, first.askedAt(), router(), first.routerNanos(), versionAge);
+    return new Stamps(epoch, lastLoggedAt, earliest(came), router(), came, versionAge);
+  }
+
+  private Stamps stampsAtEarliest(long routerNanos) {
+    return new Stamps(epoch, now, earliest(routerNanos), router(), routerNanos, 0);
+  }
+
+  /** What the group's clock read at that time on the router's, if the attempt was sent then. */
+  private long ifSent(long sent, long routerNanos) {
+    return sent - ageOf(routerNanos);
   }
 
   /** The latest that the group's clock can have read at that time on the router's. */
   private long latest(long routerNanos) {
-    long age = attempt.sentNanos() - routerNanos;
-    return sentBy - age + Timing.drift(age);
+    return ifSent(sentBy, routerNanos) + Timing.drift(ageOf(routerNanos));
   }
 
-  /** The stamps of a request that came at that time on its router's clock, at the earliest. */
-  private Stamps earliest(long routerNanos) {
-    long age = attempt.sentNanos() - routerNanos;
-    return new Stamps(epoch, now, sentAt - age - Timing.drift(age), router(), routerNanos, 0);
+  private long earliest(long routerNanos) {
+    return ifSent(sentAt, routerNanos) - Timing.drift(ageOf(routerNanos));
+  }
+
+  private long ageOf(long routerNanos) {
+    return attempt.sentNanos() - routerNanos;
   }
 
   private long router() {

@@ -4,23 +4,25 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.WriteOp;
-import io.evenkeel.replication.member.RecentDeletes.Delete;
+import io.evenkeel.replication.log.Dates.Verdict;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deletes by query that one attempt's held-up writes could undo. Any that comes while the
- * attempt waits {@linkplain Barriers bars} it. One thread at a time may use this.
+ * The deletes by query that one attempt's writes could undo. Any that comes while the attempt waits
+ * {@linkplain Barriers bars} it. One thread at a time may use this.
  */
 final class LaterDeletes {
+  private record Later(Asked asked, DeleteQuery query) {}
+
   private final Part part;
+  private final Dates dates;
   private final @Nullable IndexInfo index;
   private final DeleteQuery.Matcher matcher;
 
   /** The latest first. */
-  private final List<Delete> deletes;
+  private final List<Later> deletes;
 
   /** Null until the queries have been run. */
   private @Nullable Map<String, Integer> firstMatches;
@@ -28,18 +30,40 @@ final class LaterDeletes {
   /** Call on the loop. */
   LaterDeletes(Leader leader, Part part, Dates dates) {
     this.part = part;
+    this.dates = dates;
     index = leader.member.host.map.index(part.indexId());
     matcher = leader.member.host.parts.matcher();
-    OptionalLong from =
-        part.ops().stream()
-            .map(WriteOp::arrival)
-            .filter(part::yieldsToDeletes)
-            .mapToLong(arrival -> dates.laterFrom(arrival, part))
-            .min();
-    deletes =
-        from.isEmpty()
-            ? List.of()
-            : leader.member.deletes.after(part.indexId(), leader.serverNanos(from.getAsLong()));
+    WriteOp.Arrival first = firstThatYields(part);
+    deletes = first == null ? List.of() : after(first, leader);
+  }
+
+  private static WriteOp.@Nullable Arrival firstThatYields(Part part) {
+    WriteOp.Arrival first = null;
+    for (WriteOp op : part.ops()) {
+      WriteOp.Arrival request = op.arrival();
+      if (request != null
+          && request.yields()
+          && (first == null || request.earliestNanos() - first.earliestNanos() < 0)) {
+        first = request;
+      }
+    }
+    return first;
+  }
+
+  private List<Later> after(WriteOp.Arrival request, Leader leader) {
+    return leader
+        .member
+        .deletes
+        .after(part.indexId(), leader.serverNanos(dates.laterFrom(request)))
+        .stream()
+        .map(
+            each ->
+                new Later(
+                    new Asked(
+                        leader.groupTime(each.askedNanos()), each.router(), each.routerNanos()),
+                    each.query()))
+        .filter(each -> dates.judge(request, each.asked) != Verdict.IN_TIME)
+        .toList();
   }
 
   /** Call off the loop. */
@@ -48,21 +72,20 @@ final class LaterDeletes {
       firstMatches =
           matcher.firstMatches(
               index,
-              deletes.stream().map(Delete::query).toList(),
+              deletes.stream().map(Later::query).toList(),
               part.ops().stream().filter(op -> op.source() != null).toList());
     }
   }
 
-  /** Whether one that was asked for after that time on the server's clock may match the write. */
-  boolean mayMatch(WriteOp op, long nanos) {
-    if (deletes.isEmpty()) {
-      return false;
-    }
+  /** Judges a write by the latest that may match it. */
+  Verdict judge(WriteOp op, WriteOp.Arrival request) {
     // A question stands for a write whose listing is not here.
     int first =
         firstMatches == null || op.onlyAsks()
             ? 0
             : firstMatches.getOrDefault(op.id(), deletes.size());
-    return first < deletes.size() && deletes.get(first).askedNanos() - nanos > 0;
+    return first < deletes.size()
+        ? dates.judge(request, deletes.get(first).asked)
+        : Verdict.IN_TIME;
   }
 }

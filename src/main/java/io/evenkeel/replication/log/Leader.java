@@ -2,10 +2,14 @@ package io.evenkeel.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Replica;
+import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
+import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.Timing;
@@ -32,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +55,7 @@ public final class Leader implements Leading {
 
   final Member member;
   final RetryQueue retries = new RetryQueue();
-  final RacedDeletes raced = new RacedDeletes();
+  final Footprints footprints = new Footprints();
   final ActiveParts workload;
   final Barriers barriers;
   final RecentStamps recent;
@@ -97,9 +102,18 @@ public final class Leader implements Leading {
     barriers = new Barriers(clockNanos());
     recent = new RecentStamps(barriers.leadsSince);
     absent = new AbsentIndexes(this);
+    member.deletes.assumeUntold(indexesThatMayHaveHadDeletes());
     joins = new Joins(member);
     moves = new Moves(member, this);
     upkeep = new Upkeep(member, this, moves);
+  }
+
+  private LongStream indexesThatMayHaveHadDeletes() {
+    return log.last().position() == 0
+        ? LongStream.empty()
+        : LongStream.concat(
+            LongStream.of(Condition.NoIndex.INDEX_ID),
+            host.map.indexes().stream().mapToLong(IndexInfo::id));
   }
 
   public void beginEpoch() {
@@ -251,12 +265,14 @@ public final class Leader implements Leading {
     links.values().forEach(link -> link.call(rollCalls));
   }
 
-  Dates datesOf(WriteAttempt attempt, long sentByNanos, long cameAt) {
+  Dates datesOf(WriteAttempt attempt, Part part, RouterClocks.Sent sent, long cameAt) {
     return new Dates(
         attempt,
+        part.stage() == Stage.FRESH,
         member.group().epoch(),
-        attempt.sentAfterNanos() + clockOffset,
-        sentByNanos + clockOffset,
+        groupTime(attempt.sentAfterNanos()),
+        groupTime(sent.likelyNanos()),
+        groupTime(sent.byNanos()),
         clockNanos(),
         cameAt);
   }
@@ -269,6 +285,11 @@ public final class Leader implements Leading {
   /** What this server's clock read at that time on the group's. */
   long serverNanos(long time) {
     return time - clockOffset;
+  }
+
+  /** The reverse of {@link #serverNanos}. */
+  long groupTime(long serverNanos) {
+    return serverNanos + clockOffset;
   }
 
   /** Sends after the tasks that are already waiting, so that what they log travels together. */
@@ -401,6 +422,7 @@ public final class Leader implements Leading {
     retries.forgetOld(clockNanos());
     barriers.forgetOld(clockNanos());
     recent.forgetOld(clockNanos());
+    footprints.forgetOld(clockNanos());
     member.deletes.forgetOld(host.now());
     if (established()) {
       reassure();

@@ -9,27 +9,40 @@ import java.util.LinkedHashMap;
  * clock tells how long after an earlier one. So one quick attempt dates the slow ones that follow.
  */
 final class RouterClocks {
+  /**
+   * When an attempt was sent, on this server's clock.
+   *
+   * @param likelyNanos if the two clocks run alike
+   * @param byNanos no later, however they drift
+   */
+  record Sent(long likelyNanos, long byNanos) {}
+
   /** When the router's clock read the first, this server's had not passed the second. */
   private record Reading(long routerNanos, long serverNanos) {}
 
-  /** By router, the longest silent first. */
+  /** By router, from its last quick attempt, the oldest first. */
   private final LinkedHashMap<Long, Reading> readings = new LinkedHashMap<>();
 
-  /** Takes an attempt that has just come, and tells by when it was sent, on this server's clock. */
-  long sentBy(WriteAttempt attempt, long nowNanos) {
+  /** Takes an attempt that has just come. */
+  Sent date(WriteAttempt attempt, long nowNanos) {
     long router = attempt.attempt().router();
     Reading last = readings.get(router);
-    long sentBy = nowNanos;
+    var sent = new Sent(nowNanos, nowNanos);
     if (last != null) {
       long elapsed = attempt.sentNanos() - last.routerNanos;
-      long bound = last.serverNanos + elapsed + Timing.drift(Math.abs(elapsed));
+      long likely = last.serverNanos + elapsed;
+      long bound = likely + Timing.drift(Math.abs(elapsed));
       // An attempt that contradicts the reading shows that a clock has stood still since.
-      if (bound - nowNanos < 0 && bound - attempt.sentAfterNanos() >= 0) {
-        sentBy = bound;
+      if (bound - attempt.sentAfterNanos() >= 0) {
+        likely += Math.max(0, attempt.sentAfterNanos() - likely);
+        if (bound - nowNanos < 0) {
+          return new Sent(likely, bound);
+        }
+        sent = new Sent(nowNanos + Math.min(0, likely - nowNanos), nowNanos);
       }
     }
-    readings.putLast(router, new Reading(attempt.sentNanos(), sentBy));
-    return sentBy;
+    readings.putLast(router, new Reading(attempt.sentNanos(), nowNanos));
+    return sent;
   }
 
   void forgetOld(long nowNanos) {

@@ -1,8 +1,9 @@
 package io.evenkeel.replication.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
-import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Versions;
@@ -56,7 +57,7 @@ final class Sequencer {
   private final int[] candidates;
   private final Part part;
   private final StoredVersions versions;
-  private final LaterDeletes deletes;
+  private final ArrivalOrder order;
   private final Dates dates;
   private final Placer.Waiter waiter;
   private final Map<String, Listing> written = new HashMap<>();
@@ -84,7 +85,7 @@ final class Sequencer {
       Dates dates,
       Placer.Waiter waiter) {
     this.versions = versions;
-    this.deletes = deletes;
+    order = new ArrivalOrder(dates, deletes);
     this.waiter = waiter;
     this.part = part;
     this.dates = dates;
@@ -152,9 +153,15 @@ final class Sequencer {
   private void touch(String id) {
     long hash = Hashes.of(id);
     Listing stored = member.log().listingAt(Long.MAX_VALUE, part.indexId(), hash, id);
-    leader.barriers.raise(new ListingId(part.indexId(), id), dates.cameAt());
+    var key = new ListingId(part.indexId(), id);
+    leader.barriers.raise(key, dates.cameAt());
     if (stored != null) {
-      Stamps touched = dates.touched(part.settler(), stored.stamps());
+      WriteOp.Arrival request = requireNonNull(part.settler());
+      Footprint footprint = leader.footprints.of(key, stored);
+      Stamps touched = dates.touched(request, stored.stamps(), order.isLast(request, footprint));
+      // It supersedes nothing, since its request may yet fail.
+      var step = new Footprint.Step(request.fields(), false, dates.asked(request), dates.now());
+      leader.footprints.put(key, footprint.after(step, touched));
       edits.add(new Edit.Touch(part.indexId(), hash, id, touched));
       leader.recent.add(part.indexId(), hash, touched);
     }
@@ -176,7 +183,8 @@ final class Sequencer {
       leader.barriers.raise(id, dates.cameAt());
       return Versions.conflict(before);
     }
-    Verdict verdict = judge(op, before);
+    Footprint footprint = leader.footprints.of(id, before);
+    Verdict verdict = judge(op, footprint);
     if (verdict == Verdict.VAGUE) {
       obstacle = Obstacle.VAGUE;
       return null;
@@ -184,6 +192,10 @@ final class Sequencer {
     if (verdict == Verdict.LATE) {
       refused.add(op.chain());
       return Receipt.Item.LATE;
+    }
+    if (verdict == Verdict.SUPERSEDED) {
+      // It is acknowledged with this entry, which follows those of the writes that replace it.
+      return Versions.superseded(op, requireNonNull(before));
     }
     if (op.onlyAsks()) {
       return Versions.conflict(before);
@@ -210,29 +222,34 @@ final class Sequencer {
       }
       rewritesLeft = run.rewrites;
     }
-    Listing after = versionAfter(before, op, hash, marks.nextSeqNo(op.indexId()), owner);
+    Listing after = versionAfter(before, footprint, op, hash, marks.nextSeqNo(op.indexId()), owner);
     marks = marks.withNextSeqNo(op.indexId(), after.seqNo() + 1);
     written.put(op.id(), after);
     edits.add(new Edit.Write(after, first));
     analyses.add(op.analysis());
     leader.recent.add(op.indexId(), hash, after.stamps());
-    noteRace(op.arrival(), before, after);
+    leader.footprints.put(id, footprintAfter(footprint, op, after));
     leader.barriers.raise(id, dates.cameAt());
     return new Receipt.Item(
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
   }
 
-  /** A delete that did not have to be in time excuses no other write. */
-  private void noteRace(
-      WriteOp.@Nullable Arrival request, @Nullable Listing before, Listing after) {
-    if (request != null && request.yields() && before != null && after.deleted()) {
-      boolean last = dates.judge(request, before.stamps(), part, true) != Verdict.LATE;
-      leader.raced.note(part.request().router(), request, last, before, after);
-    }
+  private Footprint footprintOf(WriteOp op, @Nullable Listing stored) {
+    return leader.footprints.of(new ListingId(op.indexId(), op.id()), stored);
+  }
+
+  private Footprint footprintAfter(Footprint before, WriteOp op, Listing written) {
+    return before.after(
+        Footprint.Step.of(op, dates.asked(op.arrival()), dates.now()), written.stamps());
   }
 
   private Listing versionAfter(
-      @Nullable Listing before, WriteOp op, long hash, long seqNo, Owner owner) {
+      @Nullable Listing before,
+      Footprint footprint,
+      WriteOp op,
+      long hash,
+      long seqNo,
+      Owner owner) {
     return new Listing(
         op.indexId(),
         hash,
@@ -244,23 +261,30 @@ final class Sequencer {
         member.group().epoch(),
         op.mappingVersion(),
         owner,
-        dates.written(op.arrival(), before == null ? null : before.stamps()));
+        dates.written(
+            op.arrival(),
+            before == null ? null : before.stamps(),
+            order.isLast(op.arrival(), footprint)));
   }
 
   /** Foresees how {@link #decide} will judge the writes to that id which follow an allowed one. */
   private Run runFrom(WriteOp op, long hash, @Nullable Listing before, List<WriteOp> following) {
     var run = new Run(op, 0, following);
     Listing replaced = before;
+    Footprint footprint = footprintOf(op, before);
     // An edit is searchable when it is acknowledged, so it must not be logged as a new listing.
     while (before != null && !before.deleted() && run.goesOn()) {
       WriteOp next = run.following.getFirst();
       long seqNo = marks.nextSeqNo(op.indexId()) + run.rewrites;
-      Listing latest = versionAfter(replaced, run.last, hash, seqNo, Owner.of(Owner.NOBODY));
-      if (refused.contains(next.chain()) || !isInTime(next, latest)) {
+      Listing latest =
+          versionAfter(replaced, footprint, run.last, hash, seqNo, Owner.of(Owner.NOBODY));
+      Footprint left = footprintAfter(footprint, run.last, latest);
+      if (refused.contains(next.chain()) || !isInTime(next, left)) {
         break;
       }
       if (Versions.allow(next, latest)) {
         replaced = latest;
+        footprint = left;
         run = new Run(next, run.rewrites + 1, rest(run.following));
       } else {
         run = new Run(run.last, run.rewrites, rest(run.following));
@@ -282,35 +306,15 @@ final class Sequencer {
     return leader.barriers.bars(id, dates.sentAt());
   }
 
-  private boolean isInTime(WriteOp op, @Nullable Listing before) {
-    return judge(op, before) == Verdict.IN_TIME;
+  private boolean isInTime(WriteOp op, Footprint footprint) {
+    return judge(op, footprint) == Verdict.IN_TIME;
   }
 
-  private Verdict judge(WriteOp op, @Nullable Listing before) {
-    WriteOp.Arrival arrival = op.arrival();
-    if (arrival == null) {
-      return Verdict.IN_TIME;
-    }
-    if (leader.absent.answers(op)) {
-      return leader.absent.decide(op, arrival, part, dates, deletes);
-    }
-    long time = dates.laterFrom(arrival, part);
-    boolean yields = part.isHeldUp(arrival) ? arrival.yieldsIfHeldUp() : arrival.yields();
-    if (part.yieldsToDeletes(arrival) && deletes.mayMatch(op, leader.serverNanos(time))) {
-      return part.stage() == Stage.FRESH ? Verdict.VAGUE : Verdict.LATE;
-    }
-    if (!yields) {
-      return Verdict.IN_TIME;
-    }
-    Stamps stamps = before == null ? null : before.stamps();
-    boolean revives = before != null && before.deleted() && op.source() != null;
-    if (stamps == null
-        || (before != null
-            && revives
-            && leader.raced.isOwn(part.request().router(), arrival, before))) {
-      return Verdict.IN_TIME;
-    }
-    return dates.judge(arrival, stamps, part, revives);
+  private Verdict judge(WriteOp op, Footprint footprint) {
+    WriteOp.Arrival request = op.arrival();
+    return request != null && leader.absent.answers(op)
+        ? leader.absent.decide(op, request, dates, order.deletes())
+        : order.judge(op, footprint);
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {
@@ -338,7 +342,9 @@ final class Sequencer {
         break;
       }
       bytes += before == null || before.source() == null ? 0 : before.source().length;
-      if (Versions.allow(op, before) && isInTime(op, before) && !isWordless(op, before)) {
+      if (Versions.allow(op, before)
+          && isInTime(op, footprintOf(op, before))
+          && !isWordless(op, before)) {
         Run run = runFrom(op, hash, before, left);
         steps.add(stepOf(run.last, hash, before));
         left = run.following;

@@ -25,7 +25,7 @@ public final class Member implements GroupLog.Observer {
   public final Fence fence;
   public final Settling settling;
   public final Proposer proposer;
-  public final RecentDeletes deletes = new RecentDeletes();
+  public final RecentDeletes deletes;
   private final Runnable onAdvance;
   private Group group;
   // Worked out when the map or the pledge changes, because every write asks.
@@ -88,6 +88,7 @@ public final class Member implements GroupLog.Observer {
   @SuppressWarnings("NullAway.Init") // The log and what goes with it are set by use().
   private Member(Host host, Group group, Runnable onAdvance) {
     this.host = host;
+    deletes = new RecentDeletes(host.now());
     this.onAdvance = onAdvance;
     this.group = group;
     id = group.id();

@@ -7,18 +7,30 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * The deletes by query that a member knows of. They leave no stamps on the ids that they did not
- * find, so held-up writes are judged by this. Times are on the server's clock.
+ * find, so earlier writes are judged by this. Times are on the server's clock.
  */
 public final class RecentDeletes {
   private static final int MOST_BYTES = 64 << 10;
 
-  /** A delete whose request had reached its router by that time. */
-  public record Delete(long indexId, long askedNanos, DeleteQuery query) {
+  /**
+   * A delete whose request had reached its router by that time.
+   *
+   * @param router that router's run, or 0
+   * @param routerNanos when it came, on that router's clock
+   */
+  public record Delete(
+      long indexId, long askedNanos, long router, long routerNanos, DeleteQuery query) {
+    private Delete ofAnything() {
+      return new Delete(indexId, askedNanos, router, routerNanos, DeleteQuery.ANY);
+    }
+
     private int bytes() {
       return 80 + query.plan().length;
     }
@@ -30,6 +42,24 @@ public final class RecentDeletes {
   /** By index, the latest of those whose query is not kept. */
   private final Map<Long, Delete> others = new TreeMap<>();
 
+  /** Until when there may have been deletes that nobody has told this member of. */
+  private OptionalLong untoldUntilNanos;
+
+  RecentDeletes(long nowNanos) {
+    untoldUntilNanos = OptionalLong.of(nowNanos);
+  }
+
+  /**
+   * For a member that begins to lead. No delete by query is logged, so if all members have
+   * restarted, there may have been one of everything just before.
+   *
+   * @param indexIds those in which there can have been any
+   */
+  public void assumeUntold(LongStream indexIds) {
+    untoldUntilNanos.ifPresent(nanos -> indexIds.forEach(id -> addUnknown(id, nanos)));
+    untoldUntilNanos = OptionalLong.empty();
+  }
+
   public void add(Delete delete) {
     kept.add(delete);
     keptBytes += delete.bytes();
@@ -40,13 +70,13 @@ public final class RecentDeletes {
 
   /** Notes only the date of a delete, which may then have matched anything. */
   public void addUnknown(long indexId, long askedNanos) {
-    putLatest(others, new Delete(indexId, askedNanos, DeleteQuery.ANY));
+    putLatest(others, new Delete(indexId, askedNanos, 0, 0, DeleteQuery.ANY));
   }
 
   private void dropOldestQuery() {
     Delete oldest = kept.remove();
     keptBytes -= oldest.bytes();
-    addUnknown(oldest.indexId, oldest.askedNanos);
+    putLatest(others, oldest.ofAnything());
   }
 
   /** Those in the index that were asked for after that time, the latest first. */
@@ -62,18 +92,33 @@ public final class RecentDeletes {
     var latest = new TreeMap<>(others);
     kept.forEach(delete -> putLatest(latest, delete));
     return latest.values().stream()
-        .map(delete -> new DeleteAge(delete.indexId, nowNanos - delete.askedNanos))
+        .map(
+            delete ->
+                new DeleteAge(
+                    delete.indexId,
+                    nowNanos - delete.askedNanos,
+                    delete.router,
+                    delete.routerNanos))
         .toList();
   }
 
   public void learn(List<DeleteAge> ages, long nowNanos) {
     for (DeleteAge age : ages) {
-      addUnknown(age.indexId(), nowNanos - age.nanos());
+      putLatest(
+          others,
+          new Delete(
+              age.indexId(),
+              nowNanos - age.nanos(),
+              age.router(),
+              age.routerNanos(),
+              DeleteQuery.ANY));
     }
+    untoldUntilNanos = OptionalLong.empty();
     forgetOld(nowNanos);
   }
 
   void inherit(RecentDeletes whole) {
+    untoldUntilNanos = whole.untoldUntilNanos;
     others.putAll(whole.others);
     whole.kept.forEach(this::add);
   }

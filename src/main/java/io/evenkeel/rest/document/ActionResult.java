@@ -59,7 +59,7 @@ sealed interface ActionResult {
   private static int status(WriteResult.Effect effect) {
     return switch (effect) {
       case CREATED -> 201;
-      case UPDATED, DELETED -> 200;
+      case UPDATED, DELETED, NOOP -> 200;
       case NOT_FOUND -> 404;
     };
   }

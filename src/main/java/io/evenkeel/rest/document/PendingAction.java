@@ -8,6 +8,7 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
@@ -37,6 +38,15 @@ final class PendingAction {
   private Action action;
   private @Nullable SourceFilter shown;
   private boolean upserts;
+
+  /** Those that an update sets in a listing that exists, and in one that it creates. */
+  private @Nullable Fields fields;
+
+  private @Nullable Fields upsertFields;
+
+  /** The listing that an update was last based on. */
+  private byte @Nullable [] base;
+
   private boolean refusedByMapping;
   private boolean settled;
   private boolean settledAsNoop;
@@ -93,6 +103,9 @@ final class PendingAction {
     shown = update.shown();
     action = action.under(update.condition());
     condition = action.condition();
+    Fields changed = Fields.of(update.changes());
+    fields = condition instanceof Condition.None ? changed : changed.notPlain();
+    upsertFields = update.changes().equals(update.upsert()) ? fields : changed.notPlain();
     if (upserts && condition instanceof Condition.IfSeqNo) {
       throw Invalid.request("compare and write operations can not be used with upsert");
     }
@@ -151,8 +164,8 @@ final class PendingAction {
 
   /** Turns an update into a write that holds only if the listing is still as it was read. */
   void baseOn(ReadResult stored) {
-    byte[] listing = stored instanceof ReadResult.Found found ? found.listing().source() : null;
-    withUpdate(listing == null ? 0 : listing.length, changes -> baseOn(stored, changes));
+    base = stored instanceof ReadResult.Found found ? found.listing().source() : null;
+    withUpdate(base == null ? 0 : base.length, changes -> baseOn(stored, changes));
   }
 
   private void baseOn(ReadResult stored, Update changes) {
@@ -254,7 +267,10 @@ final class PendingAction {
         && failed.status() == 409) {
       lostRaces++;
     } else {
-      outcome = ActionResult.of(index().name(), result, show(source));
+      boolean superseded =
+          result instanceof WriteResult.Written written
+              && written.effect() == WriteResult.Effect.NOOP;
+      outcome = ActionResult.of(index().name(), result, show(superseded ? base : source));
     }
   }
 
@@ -308,6 +324,7 @@ final class PendingAction {
 
   /** Lets go of an update's listing, and returns the size of what its outcome still shows of it. */
   int forgetListing() {
+    base = null;
     source = null;
     checked = null;
     byte[] kept = outcome instanceof ActionResult.Done done ? done.source() : null;
@@ -341,20 +358,18 @@ final class PendingAction {
     return newFields;
   }
 
-  /**
-   * An external version gives its own order, and an update with retries expects to follow other
-   * writes to a listing that exists.
-   */
-  WriteOp.Arrival arrival(WriteOp.Arrival request) {
-    if (condition instanceof Condition.External) {
-      return new WriteOp.Arrival(request.nanos(), false, request.heldNanos());
-    }
-    boolean merges = isUpdate() && action.retries() > 0 && kind == WriteOp.Kind.INDEX;
-    return merges ? request.merging() : request;
+  /** Those that an update sets. */
+  Fields fields() {
+    return Objects.requireNonNull(kind == WriteOp.Kind.CREATE ? upsertFields : fields);
   }
 
   WriteOp op(WriteOp.Arrival request) {
-    return Objects.requireNonNull(checked).arrived(arrival(request));
+    WriteOp op = Objects.requireNonNull(checked);
+    if (condition instanceof Condition.External) {
+      // The version gives its order.
+      return op.arrived(new WriteOp.Arrival(request.nanos(), false, request.heldNanos()));
+    }
+    return op.arrived(isUpdate() ? request.setting(fields()) : request);
   }
 
   ActionResult outcome() {

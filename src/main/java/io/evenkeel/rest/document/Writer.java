@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Errors;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.ReadResult;
-import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.index.Catalog;
@@ -14,7 +14,6 @@ import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.runtime.Platform;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -50,20 +49,16 @@ final class Writer {
 
   private static final int MOST_FRUITLESS_PASSES = 40;
 
-  /** A client may give up on a request that waits longer than this for the coordinators in all. */
-  private static final long LONG_WAIT_NANOS = Timing.SECOND;
-
   private final Indexes indexes;
   private final DocumentClient documents;
   private final @Nullable OpenIndex only;
   private final Permit permit;
-  private WriteOp.Arrival arrival;
+  private final WriteOp.Arrival arrival;
   private final MemoryBudget.Claim memory;
   private final Bases bases;
   private final List<PendingAction> slice = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks(this::meanOneIndex);
   private final FormerIndexes formerIndexes;
-  private long waitedNanos;
 
   /**
    * Whether this router's map is known to have every change that was acknowledged before the
@@ -242,18 +237,12 @@ final class Writer {
       throw uncoordinated;
     }
     permit.require(); // Or it could create an index that was deleted after its client left.
-    long startNanos = Platform.nanoTime();
     try {
       step.run();
     } catch (RuntimeException e) {
       ApiException error = Errors.explain(e);
       uncoordinated = error.status() >= 500 ? error : null;
       throw error;
-    } finally {
-      waitedNanos += Platform.nanoTime() - startNanos;
-      if (waitedNanos > LONG_WAIT_NANOS) {
-        arrival = arrival.afterLongWait();
-      }
     }
   }
 
@@ -396,8 +385,12 @@ final class Writer {
         updates.stream()
             .map(job -> job.action().id())
             .collect(Collectors.groupingBy(indexes::groupOf));
+    WriteOp.Arrival date =
+        noops
+            ? arrival.setting(Fields.union(updates.stream().map(PendingAction::fields).toList()))
+            : null;
     Map<Integer, WriteResult.Failed> failures =
-        documents.settle(index.id(), idsByGroup, noops ? arrival : null, permit).join();
+        documents.settle(index.id(), idsByGroup, date, permit).join();
     if (failures.values().stream().anyMatch(failed -> showsChange(index, failed))) {
       return false;
     }

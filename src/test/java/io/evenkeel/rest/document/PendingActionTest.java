@@ -3,7 +3,9 @@ package io.evenkeel.rest.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.http.Json;
 import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
@@ -13,7 +15,6 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.testing.SmallHeap;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,7 @@ class PendingActionTest {
 
   @Test
   void anUpdateIsMergedAfterLosingASlowRaceOverOtherFields() {
-    long rivalCameAt = Duration.ofSeconds(1).toNanos();
+    Fields rivals = Fields.of(Json.MAPPER.createObjectNode().put("views", 1));
     var sent = new ArrayList<WriteOp>();
     var cluster =
         new PlayedCluster(
@@ -48,7 +49,7 @@ class PendingActionTest {
               if (sent.size() == 1) {
                 return new WriteResult.Failed(409, "conflict", "it lost a race");
               }
-              return op.arrival().yields() && op.arrival().earliestNanos() < rivalCameAt
+              return op.fields() == null || op.fields().overlap(rivals)
                   ? WriteErrors.LATE
                   : new WriteResult.Written(WriteResult.Effect.UPDATED, 2, 2, 1, 3);
             },
@@ -62,7 +63,7 @@ class PendingActionTest {
             List.of(new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 5)));
 
     assertThat(results.getFirst()).as("the update's outcome").isInstanceOf(ActionResult.Done.class);
-    assertThat(sent).allMatch(op -> op.arrival().yieldsIfHeldUp());
+    assertThat(sent).allMatch(op -> op.arrival().yields());
   }
 
   private static ReadResult found(String source) {

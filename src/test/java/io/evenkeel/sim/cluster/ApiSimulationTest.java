@@ -22,6 +22,7 @@ class ApiSimulationTest {
             ApiReaders.PARTIAL,
             ApiWriters.HUNG_UP,
             ApiWriters.NOOPS,
+            Tally.SUPERSEDED,
             ApiWriters.BY_QUERY,
             ApiReaders.EXPORTED,
             Splits.SPLIT,

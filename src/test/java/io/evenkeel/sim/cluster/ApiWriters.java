@@ -153,7 +153,7 @@ final class ApiWriters {
   private void answered(Action action, int status, JsonNode reply) {
     if (reply.has("result")) {
       action.id.acknowledged(action.write, reply, now());
-      tally.count(Tally.ACKNOWLEDGED);
+      tally.count(action.write.refusal == 0 ? Tally.ACKNOWLEDGED : Tally.SUPERSEDED);
     } else {
       action.write.refusal = REFUSALS.contains(status) ? status : 0;
       failed(action.id, status, reply, action.write.sentNanos);

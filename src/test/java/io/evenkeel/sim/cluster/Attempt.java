@@ -65,6 +65,11 @@ final class Attempt {
     return kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_DELETE;
   }
 
+  /** Whether what it writes owes nothing to what is stored. */
+  boolean isPlain() {
+    return condition == null && (kind == Kind.INDEX || kind == Kind.DELETE || isPartial());
+  }
+
   boolean isApplied() {
     return knownNanos != NEVER;
   }

@@ -3,8 +3,10 @@ package io.evenkeel.sim.cluster;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.sim.SimNode;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
@@ -21,6 +23,11 @@ final class Clients {
 
   /** A dead router's write may still be admitted for two seconds, so its id rests for longer. */
   private static final Duration AFTER_A_DEATH = Duration.ofSeconds(3);
+
+  /** No vagueness of their dates reverses requests that came so far apart. */
+  private static final Duration WELL_AFTER = Duration.ofNanos(Timing.promise(Timing.VAGUEST));
+
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
 
   private static final int CHASING_READS = 6;
 
@@ -47,6 +54,42 @@ final class Clients {
     if (!ids.isEmpty() && random.nextInt(4) == 0) {
       chase(ledger, ids, CHASING_READS);
     }
+  }
+
+  /** Has a request lie in its router, and sends its write if a later one is applied meanwhile. */
+  void writeLate(Ledger ledger) {
+    IdHistory id = cluster.any(ledger.ids);
+    RouterProcess router = cluster.any(cluster.routers);
+    if (id.external || id.busy() || !router.node.isAlive()) {
+      return;
+    }
+    WriteOp op =
+        op(WriteOp.Kind.INDEX, ledger, id, Condition.NONE, 0)
+            .arrived(new WriteOp.Arrival(router.node.nowNanos(), true));
+    SimNode run = router.node;
+    int firstLater = id.next();
+    cluster.world.after(
+        WELL_AFTER,
+        () -> {
+          int surelyLater = id.next();
+          cluster.world.after(
+              cluster.upTo(LONGEST_HOLD),
+              () -> {
+                if (id.floor() >= surelyLater
+                    && run.isAlive()
+                    && ledger.isCurrentIn(router.maps.current())) {
+                  then(
+                      ledger,
+                      router.documents.write(List.of(op)),
+                      results -> writtenLate(id, results.getFirst(), firstLater));
+                }
+              });
+        });
+  }
+
+  private void writtenLate(IdHistory id, WriteResult result, int firstLater) {
+    id.answeredLate(result, firstLater);
+    tally.count(result instanceof WriteResult.Written ? Tally.SUPERSEDED : "late writes refused");
   }
 
   /** Reads the ids again and again while their writes are in flight, when members disagree most. */
@@ -144,7 +187,12 @@ final class Clients {
   }
 
   private WriteOp op(WriteOp.Kind kind, Ledger ledger, IdHistory id, Condition condition) {
-    byte[] source = IdHistory.source(id.next(), random.nextInt(400));
+    return op(kind, ledger, id, condition, id.next());
+  }
+
+  private WriteOp op(
+      WriteOp.Kind kind, Ledger ledger, IdHistory id, Condition condition, int number) {
+    byte[] source = IdHistory.source(number, random.nextInt(400));
     return new WriteOp(
         kind, ledger.indexId, 1, id.id, source, new long[0], new byte[0], condition, false, null);
   }

@@ -16,7 +16,13 @@ class FaultSimulationTest {
 
     assertThat(seeds.failures).isEmpty();
     for (String work :
-        List.of(Tally.ACKNOWLEDGED, Tally.READ, Tally.SEARCHED, Tally.MOVED, Splits.SPLIT)) {
+        List.of(
+            Tally.ACKNOWLEDGED,
+            Tally.SUPERSEDED,
+            Tally.READ,
+            Tally.SEARCHED,
+            Tally.MOVED,
+            Splits.SPLIT)) {
       assertThat(seeds.tally.of(work)).as(work).isGreaterThan(3L * SEEDS);
     }
   }

@@ -43,6 +43,14 @@ final class IdHistory {
       return op.source() == null;
     }
 
+    /** Whether it may have been applied by that version, whatever was stored before. */
+    boolean replacesAnything(long version) {
+      return fate != Fate.REFUSED
+          && op.kind() != WriteOp.Kind.CREATE
+          && op.condition().equals(Condition.NONE)
+          && (result == null || result.version() <= version);
+    }
+
     @Override
     public String toString() {
       return "#%d %s %s %s%s"
@@ -113,7 +121,27 @@ final class IdHistory {
     }
   }
 
+  /**
+   * Checks the reply to a write whose request lay in its router until a later one was applied. It
+   * has the number 0, so that any sight of it is a violation.
+   *
+   * @param firstLater the number of the first write that was sent after its request had come
+   */
+  void answeredLate(WriteResult result, int firstLater) {
+    if (result instanceof WriteResult.Written written) {
+      require(written.effect() == WriteResult.Effect.NOOP, "a late write undid a later one");
+      require(written.copies() >= 2, "a write is superseded with one copy");
+      require(
+          writes.subList(firstLater, writes.size()).stream()
+              .anyMatch(later -> later.replacesAnything(written.version())),
+          "a write is superseded, and no concurrent one replaced it");
+    }
+  }
+
   private void acknowledged(Write write, WriteResult.Written written, long nowNanos) {
+    require(
+        written.effect() != WriteResult.Effect.NOOP,
+        "a write is superseded, though none was sent after it");
     write.result = written;
     boolean existed =
         written.effect() == WriteResult.Effect.UPDATED
@@ -193,7 +221,7 @@ final class IdHistory {
       throw broken(where + " lacks the listing, from #" + lowest + " on");
     }
     Write write = writes.get(numberOf(listing));
-    if (write.number < lowest || write.fate == Fate.REFUSED) {
+    if (write.number == 0 || write.number < lowest || write.fate == Fate.REFUSED) {
       throw broken(where + " shows #" + write.number + ", where #" + lowest + " is known");
     }
     if (write.result != null && write.result.seqNo() != listing.seqNo()) {

@@ -39,7 +39,10 @@ final class RaceHistory {
   /** An update found that version unchanged. */
   private record Noop(Look look, long version) {}
 
-  /** Requests that come closer than this count as simultaneous. */
+  /** A write was not stored, and that version was. */
+  private record Superseded(Attempt write, long version) {}
+
+  /** The dates of requests that come closer than this can be too vague to order them. */
   private static final long SIMULTANEOUS_NANOS = Duration.ofMillis(250).toNanos();
 
   final String id;
@@ -47,6 +50,8 @@ final class RaceHistory {
   private final List<Attempt> writes = new ArrayList<>();
   private final List<Look> absences = new ArrayList<>();
   private final List<Noop> noops = new ArrayList<>();
+
+  private final List<Superseded> superseded = new ArrayList<>();
 
   RaceHistory(String id) {
     this.id = id;
@@ -70,9 +75,14 @@ final class RaceHistory {
   }
 
   void acknowledged(Attempt write, JsonNode reply, long nowNanos) {
-    write.wasCurrent(write.sentNanos, nowNanos);
     write.result = reply.path("result").asText();
     require(reply.at("/_shards/successful").asInt() >= 2, "one copy is acknowledged", write);
+    if (write.result.equals("noop")) {
+      write.refusal = 200;
+      superseded.add(new Superseded(write, reply.required("_version").asLong()));
+      return;
+    }
+    write.wasCurrent(write.sentNanos, nowNanos);
     require(
         write.kind != Attempt.Kind.CREATE || write.result.equals("created"),
         "a create replaced a listing",
@@ -117,6 +127,7 @@ final class RaceHistory {
 
   void check(Start start) {
     noops.forEach(this::checkNoop);
+    superseded.forEach(this::checkSuperseded);
     checkAbsences(false, start);
     checkAbsences(true, start);
     List<Attempt> applied = writes.stream().filter(Attempt::isApplied).toList();
@@ -165,9 +176,7 @@ final class RaceHistory {
   }
 
   private static boolean isLate(Attempt write, long otherSentNanos) {
-    return !write.isExternal()
-        && write.kind != Attempt.Kind.MERGE
-        && write.sentNanos + SIMULTANEOUS_NANOS < otherSentNanos;
+    return !write.isExternal() && write.sentNanos + SIMULTANEOUS_NANOS < otherSentNanos;
   }
 
   private void checkNoop(Noop noop) {
@@ -176,13 +185,35 @@ final class RaceHistory {
         require(!write.deletes(), "an update found a deleted listing", write, noop);
         write.wasCurrent(noop.look.fromNanos, noop.look.toNanos);
       } else if (write.version == noop.version + 1) {
+        // No other update sets the field that it found unchanged.
         require(
-            !isLate(write, noop.look.fromNanos),
+            write.isPartial() || !isLate(write, noop.look.fromNanos),
             "a late write replaced what an update found unchanged",
             write,
             noop);
       }
     }
+  }
+
+  /** The updates that are written all set the same fields. */
+  private void checkSuperseded(Superseded reply) {
+    Attempt write = reply.write;
+    require(write.isPlain(), "a write that depends on the listing is superseded", write);
+    require(
+        writes.stream()
+            .anyMatch(
+                later ->
+                    later.isPlain()
+                        && later.refusal == 0
+                        && (write.isPartial() || !later.isPartial())
+                        && later.sentNanos <= write.endedNanos
+                        && later.version <= reply.version
+                        && !later.precedes(write)),
+        "no concurrent write replaced a superseded one",
+        write);
+    writes.stream()
+        .filter(stored -> stored.version == reply.version)
+        .forEach(stored -> stored.wasCurrent(write.sentNanos, write.endedNanos));
   }
 
   private void checkConflict(Attempt refused) {

@@ -89,10 +89,42 @@ class RaceHistoryTest {
     assertBrokenBy(() -> write(Kind.INDEX, 100, 630, "updated"), "a late write replaced");
   }
 
+  @Test
+  void aWriteIsSupersededOnlyByOneThatOverlapsIt() {
+    write(Kind.INDEX, 20, 30, "created");
+    write(Kind.DELETE, 10, 40, "noop");
+
+    assertBrokenBy(() -> write(Kind.INDEX, 35, 50, "noop"), "no concurrent write replaced");
+  }
+
+  @Test
+  void andThatReplacesAllOfIt() {
+    write(Kind.INDEX, 1, 2, "created");
+    write(Kind.UPDATE, 20, 30, "updated");
+    write(Kind.MERGE, 10, 40, "noop");
+
+    assertBrokenBy(() -> write(Kind.INDEX, 10, 50, "noop"), "no concurrent write replaced");
+  }
+
+  @Test
+  void aCreateIsNeverSuperseded() {
+    write(Kind.INDEX, 20, 30, "created");
+
+    assertBrokenBy(() -> write(Kind.CREATE, 10, 40, "noop"), "depends on the listing");
+  }
+
+  @Test
+  void aSupersededWriteIsNeverSeen() {
+    write(Kind.INDEX, 20, 30, "created");
+    Attempt superseded = write(Kind.INDEX, 10, 40, "noop");
+
+    assertBrokenBy(() -> id.counted(superseded.number, search(25)), "a refused write was applied");
+  }
+
   private Attempt write(Kind kind, long sent, long acknowledged, String result) {
     Attempt write = id.send(kind, sent * MILLI);
     write.endedNanos = acknowledged * MILLI;
-    version++;
+    version += result.equals("noop") ? 0 : 1;
     ObjectNode reply = JsonNodeFactory.instance.objectNode().put("result", result);
     reply.put("_seq_no", version).put("_version", version).put("_primary_term", 1);
     reply.putObject("_shards").put("successful", 2);

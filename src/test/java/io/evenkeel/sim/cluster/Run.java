@@ -66,6 +66,7 @@ final class Run extends SeededRun {
     double moveChance = pick(0, 5, 30) / 100.0;
     cluster.repeat(
         pick(30, 100, 500), () -> loaded(() -> clients.writeAndChaseSome(ledgers[anyPlace()])));
+    cluster.repeat(300, () -> loaded(() -> clients.writeLate(ledgers[anyPlace()])));
     cluster.repeat(pick(30, 100), () -> loaded(() -> clients.readSome(ledgers[anyPlace()])));
     cluster.repeat(100, () -> loaded(() -> searches.search(ledgers[anyPlace()])));
     cluster.repeat(500, () -> shuffler.moveSome(loading ? moveChance : 0));

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 /** Counts what happened, so that a run in which nothing was exercised cannot pass unnoticed. */
 final class Tally {
   static final String ACKNOWLEDGED = "writes acknowledged";
+  static final String SUPERSEDED = "writes superseded";
   static final String READ = "reads checked";
   static final String SEARCHED = "searches complete";
   static final String MOVED = "listings moved";

@@ -29,6 +29,7 @@ public final class ClientThreads implements AutoCloseable {
   /** More frequent refreshes would hide an index that lags by over 2 s. */
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(2);
 
+  private static final int RACERS = 3;
   private static final int REPEATS = 10;
   private static final int GUEST_SLOWDOWN = 20;
   private static final int LARGEST_EXPORT_PAGE = 1_500;
@@ -93,6 +94,11 @@ public final class ClientThreads implements AutoCloseable {
     keepWriting(rarerAsGuest(REAP_PAUSE), new Reaper(session)::step);
     keepWriting(WRITE_PAUSE, population::touchAnchors);
     keepWriting(rarerAsGuest(WRITE_PAUSE), new Repeater(session)::step);
+    var racer = new Racer(session);
+    for (int number = 0; number < RACERS; number++) {
+      int router = number % session.routers().count();
+      keepWriting(rarerAsGuest(WRITE_PAUSE), random -> racer.step(router, random));
+    }
     var pioneer = new Pioneer(session);
     keepWriting(rarerAsGuest(POST_PAUSE), pioneer::postListings);
     keep(WRITE_PAUSE, pioneer::read);

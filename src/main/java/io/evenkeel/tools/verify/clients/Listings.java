@@ -109,7 +109,7 @@ public record Listings(String index, String run, int anchors) {
   private String query(String block, int shade) {
     return switch (BlockKind.of(block)) {
       // Every revision passes the filter, which servers cache and must keep up to date.
-      case PLAIN, POSTED, ALIASED ->
+      case PLAIN, POSTED, ALIASED, RACED ->
           """
           {"bool": {"must": %s, "filter": [{"range": {"number": {"gte": 1}}}%s]}}"""
               .formatted(allOf(shaded(block, shade)), isGuest() ? "" : ", " + having(NESTED_WORD));

@@ -101,8 +101,7 @@ public final class Session {
           .add(change.id());
     }
     if (changes.size() == 1) {
-      Reply reply = routers.send(router, requests.single(changes.getFirst(), refresh));
-      return List.of(record(changes.getFirst(), reply.call(), reply.body(), refresh));
+      return List.of(writeOne(router, changes.getFirst(), refresh));
     }
     Reply reply = routers.send(router, requests.bulk(changes, refresh));
     var writes = new ArrayList<Write>();
@@ -114,15 +113,26 @@ public final class Session {
     return writes;
   }
 
+  /** Sends a change to a listing that others write too. It is in none of the {@link #blocks}. */
+  void race(int router, WriteIntent change) {
+    var _ = writeOne(router, change, NO_REFRESH);
+  }
+
+  private Write writeOne(int router, WriteIntent change, String refresh) {
+    Reply reply = routers.send(router, requests.single(change, refresh));
+    return record(change, reply.call(), reply.body(), refresh);
+  }
+
   /** Reads every listing of a block, and returns whether all could be read. */
   public boolean get(int router, String block) {
     List<String> ids =
         Objects.requireNonNull(idsByBlock.get(block)).stream()
             .filter(id -> !WriteRequests.isPosted(id) || generatedIds.containsKey(id))
             .toList();
-    if (ids.isEmpty()) {
-      return true;
-    }
+    return ids.isEmpty() || get(router, ids);
+  }
+
+  boolean get(int router, List<String> ids) {
     var asked = Map.of("ids", ids.stream().map(id -> generatedIds.getOrDefault(id, id)).toList());
     Reply reply = routers.send(router, Request.post(listings.path("/_mget"), asked));
     var found = new ArrayList<Shown>();

@@ -43,6 +43,7 @@ public final class Availability {
   private final Map<String, Cost> costs = new TreeMap<>();
   private final List<Fault> faults = new ArrayList<>();
   private long acknowledged;
+  private long superseded;
   private long refused;
   private long unknown;
   private long healthyLooks;
@@ -80,8 +81,8 @@ public final class Availability {
             lines.add(cost.row(kind, faults.stream().filter(f -> f.kind().equals(kind)).count())));
     lines.add("");
     lines.add(
-        "Writes: %d acknowledged, %d refused, %d of unknown outcome. Listings moved: %d."
-            .formatted(acknowledged, refused, unknown, moved));
+        "Writes: %d acknowledged, %d superseded, %d refused, %d of unknown outcome. Listings moved: %d."
+            .formatted(acknowledged, superseded, refused, unknown, moved));
     lines.add(
         "The worst word peaked at %.2fx in %d looks, and at %.2fx in the %d of a healthy cluster."
             .formatted(worstRatio, looks, worstHealthyRatio, healthyLooks));
@@ -108,8 +109,9 @@ public final class Availability {
     long since = earlier != null && start - earlier.end() < RETRY_MICROS ? earlier.start() : start;
     Cost cost = during(struck, since, write.call().end());
     cost.longestStallMicros = Math.max(cost.longestStallMicros, write.call().end() - since);
-    if (write.acknowledged() || write.conflicted()) {
+    if (write.acknowledged() || write.superseded() || write.conflicted()) {
       acknowledged += write.acknowledged() ? 1 : 0;
+      superseded += write.superseded() ? 1 : 0;
       return;
     }
     stalls.put(write.change().id(), new Stall(since, write.call().end()));

@@ -19,7 +19,9 @@ public enum BlockKind {
   /** All that the index holds, while the index is deleted and created again and again. */
   SOLE,
   /** In a second index, behind an alias that moves from one copy of it to the next. */
-  ALIASED;
+  ALIASED,
+  /** Written by several clients at once, and never searched. */
+  RACED;
 
   private static final Map<String, BlockKind> BY_NAME =
       Arrays.stream(values()).collect(Collectors.toMap(BlockKind::toString, kind -> kind));
@@ -46,6 +48,7 @@ public enum BlockKind {
       case DYNAMIC, STRICT, LAX -> Promise.MAPPED;
       case SOLE -> Promise.RECREATED;
       case ALIASED -> Promise.REINDEXED;
+      case RACED -> Promise.ORDERED;
     };
   }
 

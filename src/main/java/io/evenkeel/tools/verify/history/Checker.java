@@ -52,7 +52,7 @@ public final class Checker {
     var checker = new Checker(findings);
     for (Event event : history) {
       if (event instanceof Write write) {
-        checker.reads.life(write.change().id()).add(write);
+        checker.reads.add(write);
       } else if (event instanceof Refresh refresh) {
         checker.reads.add(refresh);
       } else if (event instanceof Sweep sweep) {
@@ -65,6 +65,7 @@ public final class Checker {
     }
     history.stream().sorted(Comparator.comparingLong(Checker::end)).forEach(checker::check);
     checker.reads.lives().forEach(life -> WriteCheck.check(life, findings.about(life.block)));
+    checker.reads.races().forEach(RaceCheck::checkWrites);
   }
 
   private static long end(Event event) {
@@ -90,7 +91,7 @@ public final class Checker {
   private void check(Event event) {
     switch (event) {
       case Write write -> {
-        if (!write.acknowledged() && !write.conflicted()) {
+        if (!write.acknowledged() && !write.superseded() && !write.conflicted()) {
           checkFailure(write.call(), write);
         }
       }

@@ -58,6 +58,9 @@ public sealed interface Event {
    */
   record Receipt(long version, long seqNo, long term, int copies, boolean refreshed) {
     public static final Receipt NONE = new Receipt(0, 0, 0, 0, false);
+
+    /** That of a superseded write. */
+    public static final long NO_SEQ_NO = (1L << 53) - 1;
   }
 
   /** A write and its reply. */
@@ -66,8 +69,14 @@ public sealed interface Event {
       return receipt.version();
     }
 
+    /** Whether its reply says that it was stored. */
     public boolean acknowledged() {
-      return call.status() / 100 == 2 || (call.status() == 404 && version() > 0);
+      return !superseded() && (call.status() / 100 == 2 || (call.status() == 404 && version() > 0));
+    }
+
+    /** Whether its reply says that a later write has replaced it, so that it was never stored. */
+    public boolean superseded() {
+      return call.status() == 200 && receipt.seqNo() == Receipt.NO_SEQ_NO;
     }
 
     /** Whether the listing's state forbade it. */
@@ -77,7 +86,7 @@ public sealed interface Event {
     }
 
     public boolean mayHaveApplied() {
-      return !conflicted() && !call.refused();
+      return !conflicted() && !call.refused() && !superseded();
     }
   }
 

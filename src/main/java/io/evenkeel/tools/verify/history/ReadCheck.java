@@ -6,6 +6,7 @@ import io.evenkeel.tools.verify.history.Event.Refresh;
 import io.evenkeel.tools.verify.history.Event.Search;
 import io.evenkeel.tools.verify.history.Event.Shown;
 import io.evenkeel.tools.verify.history.Event.Write;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,10 +14,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Checks gets and searches of changing listings. Add all writes, then the reads as they ended. */
 final class ReadCheck {
   private final Map<String, Map<String, Life>> blocks = new TreeMap<>();
+  private final Map<String, RaceCheck> races = new TreeMap<>();
   private final Findings findings;
 
   /** The start of the latest confirmed refresh that had ended by each moment. */
@@ -32,6 +35,25 @@ final class ReadCheck {
 
   List<Life> lives() {
     return blocks.values().stream().flatMap(block -> block.values().stream()).toList();
+  }
+
+  Collection<RaceCheck> races() {
+    return races.values();
+  }
+
+  /** Null unless several clients write that listing. */
+  private @Nullable RaceCheck race(String id) {
+    return BlockKind.of(WriteIntent.blockOf(id)) == BlockKind.RACED
+        ? races.computeIfAbsent(id, _ -> new RaceCheck(findings))
+        : null;
+  }
+
+  void add(Write write) {
+    if (race(write.change().id()) instanceof RaceCheck race) {
+      race.add(write);
+    } else {
+      life(write.change().id()).add(write);
+    }
   }
 
   void add(Refresh refresh) {
@@ -101,6 +123,10 @@ final class ReadCheck {
   }
 
   private void checkShown(String how, Call call, Shown shown) {
+    if (race(shown.id()) instanceof RaceCheck race) {
+      race.checkShown(call, shown);
+      return;
+    }
     Life life = life(shown.id());
     Findings found = findings.about(life.block);
     List<Write> sources = life.writesOf(shown.revision());
@@ -133,6 +159,10 @@ final class ReadCheck {
 
   /** Credits the oldest delete that explains the absence, which constrains later reads least. */
   private void checkAbsent(Call call, String id) {
+    if (race(id) instanceof RaceCheck race) {
+      race.checkAbsent(call, id);
+      return;
+    }
     Life life = life(id);
     Findings found = findings.about(life.block);
     Optional<Write> delete =

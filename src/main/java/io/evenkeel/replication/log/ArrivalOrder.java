@@ -1,0 +1,63 @@
+package io.evenkeel.replication.log;
+
+import io.evenkeel.replication.Fields;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteOp.Arrival;
+import io.evenkeel.replication.log.Dates.Verdict;
+import io.evenkeel.replication.log.Footprint.Step;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one attempt's writes take effect in the order in which requests reached their routers. A
+ * write is <b>late</b> if a later request has dealt with what it would change. It is then
+ * <b>superseded</b> if later writes would have replaced all of it, and otherwise refused. This is
+ * Thomas's write rule: see journal/order-of-arrival.md.
+ */
+record ArrivalOrder(Dates dates, LaterDeletes deletes) {
+  Verdict judge(WriteOp op, Footprint footprint) {
+    Arrival request = op.arrival();
+    if (request == null || !request.yields()) {
+      return Verdict.IN_TIME;
+    }
+    Verdict verdict = judge(request, op.fields(), footprint).and(deletes.judge(op, request));
+    if (verdict != Verdict.LATE || !Footprint.isPlain(op)) {
+      return verdict;
+    }
+    if (isReplaced(request, op.fields(), footprint)) {
+      return Verdict.SUPERSEDED;
+    }
+    return dates.canImprove() ? Verdict.VAGUE : Verdict.LATE;
+  }
+
+  /** Whether no later request has dealt with the id. */
+  boolean isLast(@Nullable Arrival request, Footprint footprint) {
+    return request == null || judge(request, null, footprint) == Verdict.IN_TIME;
+  }
+
+  private Verdict judge(Arrival request, @Nullable Fields fields, Footprint footprint) {
+    Verdict verdict = Verdict.IN_TIME;
+    // Each attempt has its own dates, and must not judge otherwise than its request's last did.
+    if (!dates.isOwn(request, Asked.of(footprint.stamps()))) {
+      for (Step step : footprint.steps()) {
+        Verdict byDate = dates.judge(request, step.asked());
+        if (byDate != Verdict.IN_TIME && step.isInTheWayOf(fields)) {
+          verdict = verdict.and(byDate);
+        }
+      }
+    }
+    return verdict;
+  }
+
+  private boolean isReplaced(Arrival request, @Nullable Fields fields, Footprint footprint) {
+    List<Step> later =
+        footprint.steps().stream()
+            .filter(
+                step -> step.plain() && dates.mayGoBefore(request, step.asked(), step.loggedAt()))
+            .toList();
+    List<Fields> updated = later.stream().map(Step::fields).filter(Objects::nonNull).toList();
+    return updated.size() < later.size()
+        || (fields != null && !updated.isEmpty() && Fields.union(updated).includes(fields));
+  }
+}

@@ -1,0 +1,83 @@
+package io.evenkeel.replication.log;
+
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.Fields;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.store.Stamps;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the latest requests did to one id, and when each came.
+ *
+ * @param stamps those that the last of them stored
+ * @param steps in the order of the log, without any that a later one has made needless
+ */
+record Footprint(Stamps stamps, List<Step> steps) {
+  private static final int MOST_STEPS = 128;
+
+  /**
+   * One request's write or noop.
+   *
+   * @param fields null if it concerned the whole listing
+   * @param plain whether what it left there owes nothing to what it found
+   */
+  record Step(@Nullable Fields fields, boolean plain, Asked asked, long loggedAt) {
+    static Step of(WriteOp op, Asked asked, long loggedAt) {
+      // A write with no request has no place in the order of arrival.
+      return new Step(op.fields(), op.arrival() != null && isPlain(op), asked, loggedAt);
+    }
+
+    boolean isInTheWayOf(@Nullable Fields others) {
+      return fields == null || others == null || fields.overlap(others);
+    }
+
+    private boolean outdates(Step earlier) {
+      return (plain || !earlier.plain)
+          && asked.follows(earlier.asked)
+          && (fields == null || (earlier.fields != null && fields.includes(earlier.fields)));
+    }
+  }
+
+  /** Whether the write depends on nothing that is stored. An update's condition is its router's. */
+  static boolean isPlain(WriteOp op) {
+    Fields fields = op.fields();
+    return fields != null
+        ? fields.plain() && !op.onlyAsks()
+        : op.kind() != WriteOp.Kind.CREATE && op.condition() instanceof Condition.None;
+  }
+
+  /** That of an id of which only the stamps are known, or that has none. */
+  static Footprint of(@Nullable Stamps stamps) {
+    return stamps == null
+        ? new Footprint(Stamps.NONE, List.of())
+        : new Footprint(stamps, List.of(new Step(null, false, Asked.of(stamps), 0)));
+  }
+
+  Footprint after(Step step, Stamps stored) {
+    var kept = new ArrayList<Step>(steps.size() + 1);
+    for (Step each : steps) {
+      if (!step.outdates(each)) {
+        kept.add(each);
+      }
+    }
+    kept.add(step);
+    if (kept.size() > MOST_STEPS) {
+      List<Step> oldest = kept.subList(0, MOST_STEPS / 4);
+      long by = oldest.stream().mapToLong(each -> each.asked.by()).max().orElseThrow();
+      oldest.clear();
+      kept.addFirst(new Step(null, false, new Asked(by, 0, 0), 0));
+    }
+    return new Footprint(stored, List.copyOf(kept));
+  }
+
+  /** About what it takes in memory. */
+  long bytes() {
+    long bytes = 128;
+    for (Step step : steps) {
+      bytes += 96 + (step.fields == null ? 0 : step.fields.bytes());
+    }
+    return bytes;
+  }
+}
