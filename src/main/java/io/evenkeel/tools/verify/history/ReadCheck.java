@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Checks gets and searches of changing listings. Add all writes, then the reads as they ended. */
 final class ReadCheck {
@@ -41,16 +40,17 @@ final class ReadCheck {
     return races.values();
   }
 
-  /** Null unless several clients write that listing. */
-  private @Nullable RaceCheck race(String id) {
-    return BlockKind.of(WriteIntent.blockOf(id)) == BlockKind.RACED
-        ? races.computeIfAbsent(id, _ -> new RaceCheck(findings))
-        : null;
+  private RaceCheck race(String id) {
+    return races.computeIfAbsent(id, _ -> new RaceCheck(findings));
+  }
+
+  private static boolean isRaced(String id) {
+    return BlockKind.of(WriteIntent.blockOf(id)) == BlockKind.RACED;
   }
 
   void add(Write write) {
-    if (race(write.change().id()) instanceof RaceCheck race) {
-      race.add(write);
+    if (isRaced(write.change().id())) {
+      race(write.change().id()).add(write);
     } else {
       life(write.change().id()).add(write);
     }
@@ -123,8 +123,8 @@ final class ReadCheck {
   }
 
   private void checkShown(String how, Call call, Shown shown) {
-    if (race(shown.id()) instanceof RaceCheck race) {
-      race.checkShown(call, shown);
+    if (isRaced(shown.id())) {
+      race(shown.id()).checkShown(call, shown);
       return;
     }
     Life life = life(shown.id());
@@ -159,8 +159,8 @@ final class ReadCheck {
 
   /** Credits the oldest delete that explains the absence, which constrains later reads least. */
   private void checkAbsent(Call call, String id) {
-    if (race(id) instanceof RaceCheck race) {
-      race.checkAbsent(call, id);
+    if (isRaced(id)) {
+      race(id).checkAbsent(call, id);
       return;
     }
     Life life = life(id);
