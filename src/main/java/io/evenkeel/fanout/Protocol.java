@@ -2,6 +2,7 @@ package io.evenkeel.fanout;
 
 import io.evenkeel.index.Share;
 import io.evenkeel.query.result.Glossary;
+import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.wire.Since;
 import io.evenkeel.wire.Tag;
@@ -24,7 +25,7 @@ final class Protocol {
 
   /** Asks a server for one answer over all the shares, whether it owns them or covers them. */
   record AskShares(Frame frame, Glossary.Known known, List<Share> shares, @Since(16) Hold hold)
-      implements AskFrame {
+      implements AskFrame, Message.OfListings {
     /** About what covering costs, against a search of the server's own shares. */
     private static final double COVER_WORK = 0.5;
 

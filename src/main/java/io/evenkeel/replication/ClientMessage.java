@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What routers and servers send each other about listings. */
-public sealed interface ClientMessage extends Message {
+public sealed interface ClientMessage extends Message.OfListings {
   /** A reply with listings takes no more once it is this large. */
   long REPLY_BYTES = 1 << 20;
 

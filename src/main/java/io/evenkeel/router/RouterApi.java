@@ -40,9 +40,9 @@ import io.evenkeel.rest.search.SearchLog;
 import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.snapshot.SnapshotApi;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
-import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Threads;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.snapshot.blob.Storage;
@@ -79,7 +79,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
   public record Host(
       Threads threads,
       Loop loop,
-      Network network,
+      DetourNetwork network,
       Calls calls,
       MapFollower maps,
       MemoryBudget memory) {}
@@ -92,7 +92,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
       Storage storage,
       InstantSource time) {
     Loop loop = host.loop;
-    Network network = host.network;
+    DetourNetwork network = host.network;
     Calls calls = host.calls;
     MapFollower maps = host.maps;
     var wiring = RouterWiring.start(cluster, host.threads, loop, network, calls, maps, host.memory);

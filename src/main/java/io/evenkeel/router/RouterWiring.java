@@ -11,9 +11,9 @@ import io.evenkeel.map.RouterRoster;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
-import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Threads;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.tree.Tree;
@@ -46,7 +46,7 @@ public record RouterWiring(
       ClusterConfig cluster,
       Threads threads,
       Loop loop,
-      Network network,
+      DetourNetwork network,
       Calls calls,
       MapFollower maps,
       MemoryBudget memory) {

@@ -22,12 +22,31 @@ public final class DetourNetwork implements Network {
 
   record PassedOn(Address from, byte[] message, boolean bulky) implements Parcel {}
 
+  /** Can keep messages back from a node whose connection has broken. Any thread may call it. */
+  public interface Gate {
+    /** Hears of a break before anyone who might send again because of it. */
+    default void broke(Address node) {}
+
+    /**
+     * Says whether it has taken the message, to send it later or never.
+     *
+     * @param way the node's own address, or one {@linkplain #through through} another
+     */
+    boolean holds(Address way, Address node, Message message);
+  }
+
   private final Network direct;
   private final Indirect indirect = new Indirect();
+  private volatile Gate gate = (_, _, _) -> false;
 
   public DetourNetwork(Network direct) {
     this.direct = direct;
     direct.listen(Parcel.class, Runnable::run, indirect::receive);
+    direct.onUnreachable(Runnable::run, node -> gate.broke(node));
+  }
+
+  public void setGate(Gate gate) {
+    this.gate = gate;
   }
 
   /**
@@ -54,13 +73,17 @@ public final class DetourNetwork implements Network {
     int separator = host.indexOf(SEPARATOR);
     int colon = separator < 0 ? -1 : host.lastIndexOf(':', separator);
     if (colon < 0) {
-      direct.send(to, message);
+      if (!gate.holds(to, to, message)) {
+ direct.send(to, message);
+}
       return;
     }
     var between =
         new Address(host.substring(0, colon), Integer.parseInt(host, colon + 1, separator, 10));
     var node = new Address(host.substring(separator + 1), to.port());
-    direct.send(between, new PassOn(node, level().encode(message), message.bulky()));
+    if (!gate.holds(to, node, message)) {
+ direct.send(between, new PassOn(node, level().encode(message), message.bulky()));
+}
   }
 
   @Override

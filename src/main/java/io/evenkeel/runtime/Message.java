@@ -9,6 +9,9 @@ public interface Message {
   /** A small message whose delay gets its sender evicted, and so never waits for any other. */
   interface SignOfLife extends Message {}
 
+  /** One that reads, writes or searches listings, and so needs a receiver that has them all. */
+  interface OfListings extends Message {}
+
   /** Whether this can be large, and so must not queue ahead of searches. */
   default boolean bulky() {
     return false;

@@ -6,33 +6,29 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Probe;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.CallException;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
-import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Tells runs of servers what they have committed for this router, in case they have been resumed
- * from older images of their memory. That breaks their connections, so they are told after every
- * break. Confined to the loop.
+ * from older images of their memory. The {@link Quarantine} says when. Confined to the loop, except where a method says otherwise.
  */
 final class Reminders {
-  private static final Duration PAUSE = Duration.ofNanos(Timing.HEARTBEAT);
-
   private record Run(Replica replica, Map<Integer, LogPosition> commits) {}
 
   private final Loop loop;
   private final Calls calls;
   private final MapSource maps;
-  private final Map<Address, Run> runs = new HashMap<>();
-  private final Set<Address> sought = new HashSet<>();
+  private final Map<Address, Run> runs = new ConcurrentHashMap<>();
 
   Reminders(Loop loop, Calls calls, MapSource maps) {
     this.loop = loop;
@@ -55,36 +51,36 @@ final class Reminders {
     }
   }
 
-  /** Reminds the run at that address until it answers, or has ended. */
-  void seek(Address server) {
-    loop.requireInLoop();
-    if (runs.containsKey(server) && sought.add(server)) {
-      var _ = remind(server).thenAcceptAsync(settled -> tried(server, settled), loop);
-    }
+  /** Any thread may ask. */
+  boolean hasAnyFor(Address server) {
+    return runs.containsKey(server);
   }
 
-  private void tried(Address server, boolean settled) {
-    if (settled) {
-      sought.remove(server);
-    } else {
-      loop.schedule(
-          PAUSE,
-          () -> {
-            sought.remove(server);
-            seek(server);
-          });
-    }
+  /** That server, and the others that are in sync in its groups. Any thread may ask. */
+  List<Address> withPeers(Address server) {
+    ClusterMap map = maps.current();
+    Stream<Address> peers =
+        Stream.ofNullable(runs.get(server))
+            .flatMap(run -> map.groupsOf(run.replica.server()).stream())
+            .flatMap(group -> group.inSyncServers().stream())
+            .map(id -> map.server(id).address());
+    return Stream.concat(Stream.of(server), peers).distinct().filter(this::hasAnyFor).toList();
   }
 
-  /** Reminds it once, and completes with false if that is to be repeated. */
-  CompletableFuture<Boolean> remind(Address server) {
+  /** Reminds it once, at its own address or by a detour, and completes with false if that is to be repeated. */
+  CompletableFuture<Boolean> remind(Address server, Address way) {
     loop.requireInLoop();
     Run run = runs.computeIfPresent(server, (_, known) -> hasEnded(known.replica) ? null : known);
     if (run == null) {
       return CompletableFuture.completedFuture(true);
     }
     var reminder = new Probe.Remind(run.replica.bootId(), List.copyOf(run.commits.values()));
-    return calls.call(server, reminder, Probe.Remind.TIMEOUT).exceptionally(_ -> false);
+    return calls.call(way, reminder, Probe.Remind.TIMEOUT).exceptionally(Reminders::isFromALaterRun);
+  }
+
+  /** A server serves no reminders until it has joined, so it is not the run that was meant. */
+  private static boolean isFromALaterRun(Throwable failure) {
+    return Futures.cause(failure) instanceof CallException call && call.kind() == CallException.Kind.FAILED;
   }
 
   private boolean hasEnded(Replica run) {

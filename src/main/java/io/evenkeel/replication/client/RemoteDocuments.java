@@ -19,10 +19,10 @@ import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
-import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Stamps;
@@ -68,7 +68,7 @@ public final class RemoteDocuments implements DocumentClient {
   }
 
   public RemoteDocuments(
-      Loops loops, Network network, Calls calls, MapSource maps, MemoryBudget memory) {
+      Loops loops, DetourNetwork network, Calls calls, MapSource maps, MemoryBudget memory) {
     loop = loops.writes;
     this.calls = calls;
     this.maps = maps;

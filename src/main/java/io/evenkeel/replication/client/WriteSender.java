@@ -20,6 +20,7 @@ import io.evenkeel.replication.WriteResult;
 import io.evenkeel.replication.client.PendingPart.History;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.Permit;
@@ -116,9 +117,10 @@ final class WriteSender {
   private boolean sweeping;
   private volatile boolean swamped;
 
-  WriteSender(Loop loop, Network network, Calls calls, MapSource maps) {
+  WriteSender(Loop loop, DetourNetwork network, Calls calls, MapSource maps) {
     commits = new SeenCommits(loop, calls, maps);
     reminders = new Reminders(loop, calls, maps);
+    network.setGate(new Quarantine(loop, network, reminders));
     this.loop = loop;
     this.network = network;
     this.maps = maps;
@@ -318,7 +320,8 @@ final class WriteSender {
     long now = loop.nowNanos();
     Long expiry = clocks.before(leader.replica(), now + Timing.ADMISSION);
     if (expiry == null && mayAsk(leader.address())) {
-      var _ = reminders.remind(leader.address()); // Before a write can hide what it has lost.
+      // Before a write can hide what it has lost.
+      var _ = reminders.remind(leader.address(), leader.address());
     }
     if (expiry == null || detours.inUse(leader)) {
       ask(leader.address());
@@ -435,7 +438,6 @@ final class WriteSender {
   /** Without a reading nothing is sent, so later writes can be refused and not left unknown. */
   private void unreachable(Address address) {
     ClusterMap map = maps.current();
-    reminders.seek(address);
     clocks.forget(id -> id < map.servers().size() && map.server(id).address().equals(address));
   }
 

@@ -7,15 +7,20 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Probe;
 import io.evenkeel.replication.ClientMessage.Verdict;
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.testing.KnownBug;
+import io.evenkeel.runtime.Wrapper;
+import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Servers that resume from old images of their memory. A simulated process cannot be put back, so
@@ -26,6 +31,7 @@ class ResumedServersTest {
 
   private final Outages run = new Outages(1, 3, 1, 4).settle();
   private final SimCluster cluster = run.cluster;
+  private final RouterProcess router = cluster.routers.getFirst();
 
   @BeforeEach
   void awaitTheFeatureLevel() {
@@ -42,8 +48,8 @@ class ResumedServersTest {
     run.world.filter((_, _, _) -> false);
     assertThat(run.everyGroupAnswers()).isTrue();
 
-    for (RouterProcess router : cluster.routers) {
-      cluster.servers.forEach(server -> router.node.refusedBy(server.address));
+    for (RouterProcess each : cluster.routers) {
+      cluster.servers.forEach(server -> each.node.refusedBy(server.address));
     }
 
     assertThatOnlyTheFirstGroupStops();
@@ -60,24 +66,85 @@ class ResumedServersTest {
     assertThatOnlyTheFirstGroupStops();
   }
 
+  /** A router need have no connection to the other members, and so may see only one break. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void theyAnswerNoReadBeforeTheyAreTold(int breaks) {
+    writeThroughEveryRouter(this::acknowledgeFromFurtherOn);
+    run.world.filter((_, _, message) -> isReminder(message));
+
+    cluster.servers.subList(0, breaks).forEach(server -> router.node.refusedBy(server.address));
+
+    assertThat(readGroup(0))
+        .as("reads from before the commit")
+        .noneMatch(ReadResult.Found.class::isInstance);
+    run.world.filter((_, _, _) -> false);
+    assertThat(readGroup(0)).noneMatch(ReadResult.Found.class::isInstance);
+    assertThatOnlyTheFirstGroupStops();
+  }
+
   @Test
-  @KnownBug(value = "all-copies-from-old-disks", failsAt = "reads from before the commit")
-  void theyAnswerNoReadBeforeTheyAreTold() {
-    run.world.filter(this::acknowledgeFromFurtherOn);
+  void norDoTheyTakeAWriteThatCouldHideTheLoss() {
+    writeThroughEveryRouter(this::acknowledgeFromFurtherOn);
+    var reached = new ArrayList<Message>();
+    run.world.filter(
+        (_, _, message) -> isReminder(message) || (isWrite(message) && !reached.add(message)));
+
+    cluster.routers.forEach(each -> each.node.refusedBy(cluster.servers.getFirst().address));
+    run.clients.overwrite(run.ledger, run.ledger.ids);
+    run.runMillis(1_000);
+
+    assertThat(reached).isEmpty();
+  }
+
+  @Test
+  void aBreakCostsSoundServersOneRoundTrip() {
+    writeThroughEveryRouter((_, _, _) -> false);
+    cluster.servers.forEach(server -> router.node.refusedBy(server.address));
+    long startNanos = run.world.nowNanos();
+
+    assertThat(readGroup(0)).isNotEmpty().allMatch(ReadResult.Found.class::isInstance);
+    assertThat(Duration.ofNanos(run.world.nowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(20));
+  }
+
+  @Test
+  void aLeaderWhoseLinkStaysCutIsRemindedByADetour() {
+    writeThroughEveryRouter((_, _, _) -> false);
+    Address leader = cluster.map().server(cluster.map().group(0).leader()).address();
+    for (RouterProcess each : cluster.routers) {
+      run.world.cut(each.address, leader);
+      run.world.cut(leader, each.address);
+      each.node.every(Duration.ofMillis(50), () -> each.node.refusedBy(leader));
+    }
+    long epochs = run.changesOfSet();
+
+    assertThat(run.writeStallMillis()).isLessThan(5_000);
+    assertThat(readGroup(0)).allMatch(ReadResult.Found.class::isInstance);
+    assertThat(run.changesOfSet()).isEqualTo(epochs);
+  }
+
+  private void writeThroughEveryRouter(SimWorld.Filter filter) {
+    run.world.filter(filter);
     for (int round = 0; round < 10; round++) {
       run.writeStallMillis(); // Each goes through any one router.
     }
-    run.world.filter((_, _, _) -> false);
+  }
+
+  private List<ReadResult> readGroup(int group) {
     List<String> ids =
-        run.ledger.inGroup(0, cluster.map().ranges()).stream().map(each -> each.id).toList();
+        run.ledger.inGroup(group, cluster.map().ranges()).stream().map(each -> each.id).toList();
+    var reads = router.documents.read(run.ledger.indexId, ids, Duration.ofSeconds(1));
+    assertThat(run.world.runUntil(reads::isDone, Duration.ofMinutes(1))).isTrue();
+    return reads.join();
+  }
 
-    var reads =
-        cluster.routers.getFirst().documents.read(run.ledger.indexId, ids, Duration.ofSeconds(1));
-    cluster.await(reads::isDone, Duration.ofMinutes(1), () -> "no answer");
+  private static boolean isReminder(Message message) {
+    return message instanceof Wrapper call && call.content() instanceof Probe.Remind;
+  }
 
-    assertThat(reads.join())
-        .as("reads from before the commit")
-        .noneMatch(ReadResult.Found.class::isInstance);
+  private static boolean isWrite(Message message) {
+    return message instanceof WriteAttempt attempt && !attempt.parts().isEmpty();
   }
 
   private boolean acknowledgeFromFurtherOn(Address from, Address to, Message message) {

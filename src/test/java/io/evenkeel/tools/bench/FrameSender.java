@@ -27,6 +27,7 @@ import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.schema.Schema;
@@ -119,7 +120,7 @@ final class FrameSender {
     fanOut = new FanOut(loop, calls, maps, Lane.CHEAP, Topology.DIRECT);
     documents =
         new RemoteDocuments(
-            RemoteDocuments.Loops.of(loop), network, calls, maps, MemoryBudget.ofHeap());
+            RemoteDocuments.Loops.of(loop), new DetourNetwork(network), calls, maps, MemoryBudget.ofHeap());
     var statistics = new StatisticsClients(loop, calls, maps, Set::of, Runnable::run);
     parser =
         new SearchParser(
