@@ -96,12 +96,28 @@ final class StoreFollower implements AutoCloseable {
       for (Change change : entry.changes()) {
         mark = mark.after(change);
         write(entry.group(), change);
+        if (change.after() == null) {
+          resetHolderOf(change.latest(), entry.group());
+        }
       }
     }
     if (auditing != null) {
       auditing.applied(entry);
     }
     marks.put(entry.group(), mark.at(entry.point()));
+  }
+
+  /**
+   * Removing a listing that had strayed into a group removes every form of its id, so the group that
+   * the id belongs to must put its own back.
+   */
+  private void resetHolderOf(Listing removed, int from) {
+    marks.forEach(
+        (group, mark) -> {
+          if (group != from && ranges.atDepth(mark.depth()).groupOf(removed.hash()) == group && !isWaiting(group)) {
+            backlog.reset(group);
+          }
+        });
   }
 
   /** The listings stay where they are. Only a whole that was ready makes two halves that are. */

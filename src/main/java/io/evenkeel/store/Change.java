@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One id before and after a committed write or move. Either side may be a tombstone.
  *
  * @param before null if the id was not stored
- * @param after null when a tombstone is forgotten
+ * @param after null when the id is {@linkplain Edit.Forget forgotten}
  * @param analysis that of {@code after}, from a write's router or a move's leader, or {@link
  *     #UNANALYSED}. It is never stored, so a change that was read back from a log lacks it
  */

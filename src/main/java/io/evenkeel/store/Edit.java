@@ -56,7 +56,7 @@ public sealed interface Edit {
     }
   }
 
-  /** The end of a tombstone. Only the logs of earlier releases have it. */
+  /** Removes a row that lies outside its group's range. Earlier releases ended tombstones with it. */
   record Forget(long indexId, long hash, String id) implements Edit {
     @Override
     public @Nullable Listing applyTo(@Nullable Listing before) {

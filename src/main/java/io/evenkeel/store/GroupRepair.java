@@ -273,7 +273,7 @@ public final class GroupRepair {
                       + " release may have deleted them. They are in the data folder's {}",
                   group,
                   SetAside.write(
-                      store.disk()::writeBeside, SetAside.name(indexId, group, last), listings));
+                      store::writeBeside, SetAside.name(indexId, group, last), listings));
             });
     return keys;
   }

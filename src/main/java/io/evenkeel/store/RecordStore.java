@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
@@ -285,6 +286,11 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   /** Makes a durable copy of a real store in a new folder, which shares its files. It blocks. */
   public void checkpoint(Path folder) {
     ((RocksDisk) disk).checkpoint(folder);
+  }
+
+  /** As {@link Disk#writeBeside}. */
+  public void writeBeside(Path file, DurableFiles.Content content) {
+    disk.writeBeside(file, content);
   }
 
   public DiskSpace.Level space() {

@@ -207,6 +207,16 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     listings.put(listing.id(), listing);
   }
 
+  synchronized long position(int group) {
+    return positions[group];
+  }
+
+  /** Logs that a group which is not the id's own has forgotten its copy of a listing. */
+  synchronized void forgetStray(int group, String id) {
+    var point = new LogPoint(epoch, ++positions[group]);
+    index.applied(group, point, List.of(new Change(listings.get(id), null)));
+  }
+
   /** Logs a batch of moves, by id and target, for the group's next generation. */
   synchronized void move(int group, Map<String, Integer> targets) {
     long generation = map.group(group).generation() + 1;

@@ -58,6 +58,22 @@ class SplitIndexTest extends OneIndexedServer {
   }
 
   @Test
+  void aListingStaysWhenTheOtherHalfForgetsAStrayCopyOfIt() {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.split();
+    IndexedServer.await(() -> server.takeWholeScans() > 0);
+    server.fold(); // By then both halves are audited, which would hide the loss.
+    server.live().stream()
+        .filter(each -> server.holderOf(each.id()) == IndexedServer.GROUPS)
+        .forEach(each -> server.forgetStray(0, each.id()));
+    IndexedServer.await(() -> server.index().searchablePosition(0) == server.position(0));
+    server.refresh();
+
+    assertSharesAgree(server.current());
+  }
+
+  @Test
   void eachHalfPublishesItsOwnPartOfABatchOfMoves() {
     server.start();
     writeMany(FOLDED, "nurse");

@@ -71,6 +71,28 @@ public final class MemoryDisk {
     List.of(visible, durable).forEach(tables -> apply(List.of(step), tables));
   }
 
+  /** Gives a group another's listings too, as an earlier release's rescue could after a split. */
+  public void addStrays(int group, int from) {
+    syncAll();
+    var records = rows(visible, Disk.Table.RECORDS);
+    int slot = slotOf(group);
+    GroupState state = RecordStore.STATE.decode(records.get(Keys.of(slot, Keys.STATE)));
+    var shares = new TreeMap<Long, Map<Integer, Long>>();
+    state.shares().forEach((indexId, owners) -> shares.put(indexId, new TreeMap<>(owners)));
+    var steps = new ArrayList<Disk.Step>();
+    records.forEach(
+        (key, value) -> {
+          if (Keys.isOfKind(key, Keys.LISTING) && Keys.slotOf(key) == slotOf(from)) {
+            Listing listing = RecordStore.LISTING.decode(value);
+            steps.addAll(GroupRepair.rowsOf(slot, listing));
+            GroupState.count(shares, listing, 1);
+          }
+        });
+    var doubled = new GroupState(state.applied(), state.marks(), state.moved(), shares, state.depth());
+    steps.add(RecordStore.put(Keys.of(slot, Keys.STATE), RecordStore.STATE.encode(doubled)));
+    List.of(visible, durable).forEach(tables -> apply(steps, tables));
+  }
+
   /** Leaves the disk as a rescue does that could not read the listing. */
   public void punchHole(int group, Listing listing) {
     tamper(group, listing, false);

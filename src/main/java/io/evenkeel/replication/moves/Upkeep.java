@@ -48,6 +48,7 @@ public final class Upkeep {
   private final Host host;
   private final GroupLog log;
   private final Proposer proposer;
+  private final Strays strays;
   private long ranNanos;
   private boolean reading;
 
@@ -64,6 +65,7 @@ public final class Upkeep {
     host = member.host;
     log = member.log();
     proposer = new Proposer(host);
+    strays = new Strays(member, leader, moves);
     ranNanos = host.now();
   }
 
@@ -81,6 +83,7 @@ public final class Upkeep {
     for (Marks.Counter counter : applied.counters()) {
       byIndex.computeIfAbsent(counter.indexId(), Tombstones::new);
     }
+    strays.tick();
     releaseOwners();
     byIndex.values().forEach(Tombstones::disownSome);
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.sim.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What splits cost, and the faults around them that random runs may not have. */
@@ -61,6 +63,28 @@ class SplitsTest {
     splitUpTo(4 * GROUPS);
     run.restartOn(backup);
 
+    cluster.awaitRest(LIMIT);
+    audit();
+  }
+
+  @ParameterizedTest(name = "group {0} has the listings of {1}")
+  @CsvSource({"0, 6", "6, 0", "11, 5"})
+  void listingsThatARescueLeftInTheWrongHalfAreSetAside(int group, int other) {
+    write();
+    splitUpTo(2 * GROUPS);
+    run.runMillis(30_000);
+    assertThat(cluster.servers).allMatch(server -> server.disk.beside.size() == 0);
+    List<MemoryDisk> disks = run.backUp();
+    disks.forEach(disk -> disk.addStrays(group, other));
+
+    run.restartOn(disks);
+    run.runMillis(30_000);
+
+    assertThat(disks.stream().flatMap(disk -> disk.beside.toString(UTF_8).lines()))
+        .map(line -> line.split("\"", -1)[3])
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(
+            run.ledger.inGroup(other, cluster.map().ranges()).stream().map(each -> each.id).toList());
     cluster.awaitRest(LIMIT);
     audit();
   }
