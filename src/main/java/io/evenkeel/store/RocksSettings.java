@@ -38,6 +38,12 @@ public final class RocksSettings implements AutoCloseable {
   private static boolean loaded;
 
   /**
+   * RocksDB runs more than one only while it is behind. Each table may then have one waiting for the
+   * last level, and a third merges new files meanwhile.
+   */
+  private static final int COMPACTIONS = 3;
+
+  /**
    * RocksDB's default rises with its releases. This one is what the last release of Evenkeel opens,
    * and what a rescue can read from a damaged file.
    */
@@ -71,7 +77,7 @@ public final class RocksSettings implements AutoCloseable {
                     : WALRecoveryMode.TolerateCorruptedTailRecords)
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
-            .setMaxBackgroundJobs(2)
+            .setMaxBackgroundJobs(1 + COMPACTIONS)
             .setMaxFileOpeningThreads(1)
             .setMaxTotalWalSize(MOST_LOG_BYTES)
             // RocksDB reserves about a write buffer of disk for each file that it starts.
@@ -117,14 +123,15 @@ public final class RocksSettings implements AutoCloseable {
   }
 
   /**
-   * RocksDB's threads inherit their starter's priority. Compactions can give way. Flushes cannot,
-   * since every write stops while all the write buffers wait for one.
+   * RocksDB's threads inherit their starter's priority. Writes stop while flushes are behind, or the
+   * short compactions that merge what was flushed. So only those into the last level give way, which
+   * are the long ones and rewrite the blobs.
    */
   private static void startThreads() {
-    Env.getDefault().setBackgroundThreads(1, Priority.HIGH);
+    Env.getDefault().setBackgroundThreads(1, Priority.HIGH).setBackgroundThreads(COMPACTIONS, Priority.LOW);
     try (ExecutorService starter =
         Executors.newSingleThreadExecutor(Background.threads("rocksdb"))) {
-      starter.execute(() -> Env.getDefault().setBackgroundThreads(1, Priority.LOW));
+      starter.execute(() -> Env.getDefault().setBackgroundThreads(1, Priority.BOTTOM));
     }
   }
 
