@@ -21,7 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Raises the map's {@link FeatureLevel} to the newest that every node supports. A node that does
- * not answer holds it back. It asks nobody unless this coordinator supports a higher level itself.
+ * not answer holds it back, but not below the oldest that this release speaks: a release which
+ * knows only a lower one must not take the cluster over again, since it would pass over what has
+ * been stored meanwhile. It asks nobody unless this coordinator supports a higher level itself.
  */
 final class LevelRaiser {
   private static final Logger LOG = LoggerFactory.getLogger(LevelRaiser.class);
@@ -55,6 +57,8 @@ final class LevelRaiser {
     loop.requireInLoop();
     if (!map.laidOut()) {
       ask(map, submit);
+    } else if (map.featureLevel() < FeatureLevel.OLDEST) {
+      submit.accept(map.raising(FeatureLevel.OLDEST));
     }
   }
 
@@ -77,6 +81,8 @@ final class LevelRaiser {
                   if (lowest > map.featureLevel()) {
                     LOG.info("Every node supports feature level {}.", lowest);
                     submit.accept(map.raising(lowest));
+                  } else if (map.featureLevel() < FeatureLevel.OLDEST) {
+                    submit.accept(map.raising(FeatureLevel.OLDEST));
                   } else if (!last.equals(awaited)) {
                     awaited = last;
                     LOG.info("The next feature level waits for {}.", last);

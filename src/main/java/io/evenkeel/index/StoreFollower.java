@@ -108,13 +108,15 @@ final class StoreFollower implements AutoCloseable {
   }
 
   /**
-   * Removing a listing that had strayed into a group removes every form of its id, so the group that
-   * the id belongs to must put its own back.
+   * Removing a listing that had strayed into a group removes every form of its id, so the group
+   * that the id belongs to must put its own back.
    */
   private void resetHolderOf(Listing removed, int from) {
     marks.forEach(
         (group, mark) -> {
-          if (group != from && ranges.atDepth(mark.depth()).groupOf(removed.hash()) == group && !isWaiting(group)) {
+          if (group != from
+              && ranges.atDepth(mark.depth()).groupOf(removed.hash()) == group
+              && !isWaiting(group)) {
             backlog.reset(group);
           }
         });

@@ -74,16 +74,16 @@ public final class DetourNetwork implements Network {
     int colon = separator < 0 ? -1 : host.lastIndexOf(':', separator);
     if (colon < 0) {
       if (!gate.holds(to, to, message)) {
- direct.send(to, message);
-}
+        direct.send(to, message);
+      }
       return;
     }
     var between =
         new Address(host.substring(0, colon), Integer.parseInt(host, colon + 1, separator, 10));
     var node = new Address(host.substring(separator + 1), to.port());
     if (!gate.holds(to, node, message)) {
- direct.send(between, new PassOn(node, level().encode(message), message.bulky()));
-}
+      direct.send(between, new PassOn(node, level().encode(message), message.bulky()));
+    }
   }
 
   @Override

@@ -56,7 +56,9 @@ public sealed interface Edit {
     }
   }
 
-  /** Removes a row that lies outside its group's range. Earlier releases ended tombstones with it. */
+  /**
+   * Removes a row that lies outside its group's range. Earlier releases ended tombstones with it.
+   */
   record Forget(long indexId, long hash, String id) implements Edit {
     @Override
     public @Nullable Listing applyTo(@Nullable Listing before) {

@@ -38,8 +38,8 @@ public final class RocksSettings implements AutoCloseable {
   private static boolean loaded;
 
   /**
-   * RocksDB runs more than one only while it is behind. Each table may then have one waiting for the
-   * last level, and a third merges new files meanwhile.
+   * RocksDB runs more than one only while it is behind. Each table may then have one waiting for
+   * the last level, and a third merges new files meanwhile.
    */
   private static final int COMPACTIONS = 3;
 
@@ -123,12 +123,14 @@ public final class RocksSettings implements AutoCloseable {
   }
 
   /**
-   * RocksDB's threads inherit their starter's priority. Writes stop while flushes are behind, or the
-   * short compactions that merge what was flushed. So only those into the last level give way, which
-   * are the long ones and rewrite the blobs.
+   * RocksDB's threads inherit their starter's priority. Writes stop while flushes are behind, or
+   * the short compactions that merge what was flushed. So only those into the last level give way,
+   * which are the long ones and rewrite the blobs.
    */
   private static void startThreads() {
-    Env.getDefault().setBackgroundThreads(1, Priority.HIGH).setBackgroundThreads(COMPACTIONS, Priority.LOW);
+    Env.getDefault()
+        .setBackgroundThreads(1, Priority.HIGH)
+        .setBackgroundThreads(COMPACTIONS, Priority.LOW);
     try (ExecutorService starter =
         Executors.newSingleThreadExecutor(Background.threads("rocksdb"))) {
       starter.execute(() -> Env.getDefault().setBackgroundThreads(1, Priority.BOTTOM));

@@ -124,7 +124,11 @@ final class LoadRig {
       Relay.serve(node, node, node.calls(), maps, topology);
       var documents =
           new RemoteDocuments(
-              RemoteDocuments.Loops.of(node), node.network(), node.calls(), maps, MemoryBudget.ofHeap());
+              RemoteDocuments.Loops.of(node),
+              node.network(),
+              node.calls(),
+              maps,
+              MemoryBudget.ofHeap());
 
       routers.add(new SearchService(node, node, node.calls(), maps, topology, documents, node));
     }

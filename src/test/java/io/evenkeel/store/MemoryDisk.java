@@ -88,7 +88,8 @@ public final class MemoryDisk {
             GroupState.count(shares, listing, 1);
           }
         });
-    var doubled = new GroupState(state.applied(), state.marks(), state.moved(), shares, state.depth());
+    var doubled =
+        new GroupState(state.applied(), state.marks(), state.moved(), shares, state.depth());
     steps.add(RecordStore.put(Keys.of(slot, Keys.STATE), RecordStore.STATE.encode(doubled)));
     List.of(visible, durable).forEach(tables -> apply(steps, tables));
   }

@@ -359,10 +359,11 @@ class RocksDiskTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void compactionsGiveWayToOtherThreadsAndFlushesDoNot() {
+  void onlyTheCompactionsThatNoWriteWaitsForGiveWay() {
     RocksDisk.open(folder()).close();
 
-    assertThat(Niceness.of("rocksdb:low")).containsExactly(Niceness.lowered());
+    assertThat(Niceness.of("rocksdb:bottom")).containsExactly(Niceness.lowered());
+    assertThat(Niceness.of("rocksdb:low")).containsOnly(Niceness.own());
     assertThat(Niceness.of("rocksdb:high")).containsExactly(Niceness.own());
   }
 

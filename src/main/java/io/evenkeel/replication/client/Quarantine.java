@@ -132,7 +132,8 @@ final class Quarantine implements DetourNetwork.Gate {
                     doubted.remove(way.server, doubt);
                     broken.remove(way.address, lastBreak);
                     reviewAllTo(way.server);
-                  } else if (!way.held.isEmpty() && !Objects.equals(lastBreak, broken.get(way.address))) {
+                  } else if (!way.held.isEmpty()
+                      && !Objects.equals(lastBreak, broken.get(way.address))) {
                     review(way); // These came after the break that lost the reminder.
                   } else {
                     pause(way);

@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * Tells runs of servers what they have committed for this router, in case they have been resumed
- * from older images of their memory. The {@link Quarantine} says when. Confined to the loop, except where a method says otherwise.
+ * from older images of their memory. The {@link Quarantine} says when. Confined to the loop, except
+ * where a method says otherwise.
  */
 final class Reminders {
   private record Run(Replica replica, Map<Integer, LogPosition> commits) {}
@@ -67,7 +68,10 @@ final class Reminders {
     return Stream.concat(Stream.of(server), peers).distinct().filter(this::hasAnyFor).toList();
   }
 
-  /** Reminds it once, at its own address or by a detour, and completes with false if that is to be repeated. */
+  /**
+   * Reminds it once, at its own address or by a detour, and completes with false if that is to be
+   * repeated.
+   */
   CompletableFuture<Boolean> remind(Address server, Address way) {
     loop.requireInLoop();
     Run run = runs.computeIfPresent(server, (_, known) -> hasEnded(known.replica) ? null : known);
@@ -75,12 +79,15 @@ final class Reminders {
       return CompletableFuture.completedFuture(true);
     }
     var reminder = new Probe.Remind(run.replica.bootId(), List.copyOf(run.commits.values()));
-    return calls.call(way, reminder, Probe.Remind.TIMEOUT).exceptionally(Reminders::isFromALaterRun);
+    return calls
+        .call(way, reminder, Probe.Remind.TIMEOUT)
+        .exceptionally(Reminders::isFromALaterRun);
   }
 
   /** A server serves no reminders until it has joined, so it is not the run that was meant. */
   private static boolean isFromALaterRun(Throwable failure) {
-    return Futures.cause(failure) instanceof CallException call && call.kind() == CallException.Kind.FAILED;
+    return Futures.cause(failure) instanceof CallException call
+        && call.kind() == CallException.Kind.FAILED;
   }
 
   private boolean hasEnded(Replica run) {

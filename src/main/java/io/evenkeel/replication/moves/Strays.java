@@ -121,7 +121,9 @@ final class Strays {
     List<Edit> edits =
         strays.stream()
             .filter(each -> marks.has(each.indexId()))
-            .filter(each -> log.listingAt(Long.MAX_VALUE, each.indexId(), each.hash(), each.id()) != null)
+            .filter(
+                each ->
+                    log.listingAt(Long.MAX_VALUE, each.indexId(), each.hash(), each.id()) != null)
             .<Edit>map(each -> new Edit.Forget(each.indexId(), each.hash(), each.id()))
             .toList();
     if (!edits.isEmpty()) {

@@ -84,7 +84,9 @@ class SplitsTest {
         .map(line -> line.split("\"", -1)[3])
         .isNotEmpty()
         .containsExactlyInAnyOrderElementsOf(
-            run.ledger.inGroup(other, cluster.map().ranges()).stream().map(each -> each.id).toList());
+            run.ledger.inGroup(other, cluster.map().ranges()).stream()
+                .map(each -> each.id)
+                .toList());
     cluster.awaitRest(LIMIT);
     audit();
   }

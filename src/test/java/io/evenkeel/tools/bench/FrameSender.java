@@ -120,7 +120,11 @@ final class FrameSender {
     fanOut = new FanOut(loop, calls, maps, Lane.CHEAP, Topology.DIRECT);
     documents =
         new RemoteDocuments(
-            RemoteDocuments.Loops.of(loop), new DetourNetwork(network), calls, maps, MemoryBudget.ofHeap());
+            RemoteDocuments.Loops.of(loop),
+            new DetourNetwork(network),
+            calls,
+            maps,
+            MemoryBudget.ofHeap());
     var statistics = new StatisticsClients(loop, calls, maps, Set::of, Runnable::run);
     parser =
         new SearchParser(
