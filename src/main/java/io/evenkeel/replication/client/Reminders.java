@@ -1,6 +1,7 @@
 package io.evenkeel.replication.client;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Probe;
@@ -60,9 +61,10 @@ final class Reminders {
   /** That server, and the others that are in sync in its groups. Any thread may ask. */
   List<Address> withPeers(Address server) {
     ClusterMap map = maps.current();
+    Run run = runs.get(server);
+    List<Group> groups = run == null ? List.of() : map.groupsOf(run.replica.server());
     Stream<Address> peers =
-        Stream.ofNullable(runs.get(server))
-            .flatMap(run -> map.groupsOf(run.replica.server()).stream())
+        groups.stream()
             .flatMap(group -> group.inSyncServers().stream())
             .map(id -> map.server(id).address());
     return Stream.concat(Stream.of(server), peers).distinct().filter(this::hasAnyFor).toList();
