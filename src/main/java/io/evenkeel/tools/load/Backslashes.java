@@ -10,10 +10,10 @@ import java.util.Optional;
  * as {@code \N}, but in any other table {@code C:\new} is plain text.
  */
 final class Backslashes {
-  private static final String ESCAPED = "nrtbf\\";
+  private static final String ESCAPED = "nrtbfv\\";
 
   /** A dump may have these after a backslash too, but they are too rare to be a sign of one. */
-  private static final String ALSO_IN_DUMPS = "0vZ.'\"";
+  private static final String ALSO_IN_DUMPS = "0Z.'\"";
 
   private final char separator;
   private boolean hasNull;
@@ -95,6 +95,8 @@ final class Backslashes {
         .replace("\r", "\\r")
         .replace("\t", "\\t")
         .replace("\b", "\\b")
-        .replace("\f", "\\f");
+        .replace("\f", "\\f")
+        .replace("\013", "\\v")
+        .replace("\0", "\\0");
   }
 }

@@ -3,8 +3,8 @@ package io.evenkeel.tools.load;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.ClientJson;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,7 +58,7 @@ final class CsvRows {
     names = Headings.fieldNames(shape.columns(), shape.mapped());
   }
 
-  void read(Reader text, long skipped) throws IOException {
+  void read(BufferedReader text, long skipped) throws IOException {
     CSVFormat format =
         CSVFormat.RFC4180
             .builder()
@@ -71,7 +71,7 @@ final class CsvRows {
     var quoting = new Quoting(separator, names.size());
     sink.accept(new FileRow.Columns(shape.columns(), names, separator));
     long line = skipped + 1;
-    try (CSVParser parser = format.parse(text)) {
+    try (CSVParser parser = format.parse(escapes ? new RareEscapes(text) : text)) {
       for (CSVRecord record : parser) {
         long next = skipped + parser.getCurrentLineNumber() + 1;
         var row = new Line(line, record.toList());
@@ -87,7 +87,7 @@ final class CsvRows {
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CSVException) {
         throw new CommandException(
-            "The row that starts on line %d has a stray or unclosed quote; mend it, or pass --no-quotes if quotes are plain text."
+            "The row that starts on line %d has a stray or unclosed quote; mend it, or pass --no-quotes if quotes are plain text, or --escapes if backslashes guard them."
                 .formatted(line),
             e);
       }

@@ -31,8 +31,11 @@ final class FieldNotes {
     }
     if (Converter.isNumber(type)) {
       add(
-          field.leadingZero().or(() -> field.codes().code(mark)),
+          field.leadingZero(),
           "is of type %3$s, so %1$s is stored as it is but searched as a number. Codes need a keyword.");
+      add(
+          field.codes().code(mark).filter(_ -> field.leadingZero().isEmpty()),
+          "is of type %3$s, so %1$s is searched as a number. Codes need a keyword.");
       add(field.pastDouble().filter(_ -> !whole), "is of type %3$s, so searches will round %1$s.");
     }
     if (type.equals(FieldSurvey.UNINDEXED)) {

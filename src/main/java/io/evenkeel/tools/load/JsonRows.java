@@ -3,6 +3,7 @@ package io.evenkeel.tools.load;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -139,6 +140,11 @@ final class JsonRows {
 
   private void readValue(String prefix, List<List<String>> paths) throws IOException {
     long line = skipped + parser.currentTokenLocation().getLineNr();
+    JsonStreamContext list = parser.getParsingContext();
+    if (parser.currentToken().isScalarValue() && list.inArray() && list.getParent().inArray()) {
+      sink.accept(new FileRow.Unreadable(line, "a list of values, where a listing is an object"));
+      return;
+    }
     if (paths.contains(List.<String>of()) || !parser.isExpectedStartObjectToken()) {
       text.begin(parser);
       JsonNode listing = EXACT.readTree(parser);

@@ -30,6 +30,11 @@ class BackslashesTest {
   }
 
   @Test
+  void soAreTheRareOnes() throws IOException {
+    assertThat(texts(DUMP + "2|a/vb//v///vc/0d/'|1\n", null)).endsWith("a\013b\\v\\\013c\0d'");
+  }
+
+  @Test
   void aBackslashMayGuardARealTabOrLineBreak() throws IOException {
     assertThat(texts(DUMP + "2|a/\nb/|c|1\n3|d|2\n", null)).containsExactly("Cook", "a\nb\tc", "d");
   }

@@ -336,6 +336,8 @@ class ListingFileTest {
     assertRefused("{\"index\":{}}\n{\"a\":1}\n", "_bulk");
     assertRefused("# Exported today\n# By Ann\na,b\n1,2\n", "--skip-lines");
     assertRefused("[{\"a\":1,}]", "to start field name.");
+    assertRefused("[[\"id\",\"title\"],[1,\"Cook\"]]", "a list of values");
+    assertRefused("id,title\n1,\"a \\\"b\\\" c\"\n", "--escapes");
     assertRefused("", "no listings");
     assertRefused("{\"evenkeel_export\":3}\n", "format 1 or 2");
     assertRefused("{\"evenkeel_export\":1}\n{\"_id\":\"a\",\"_source\":{}}\n", "incomplete");
