@@ -50,6 +50,7 @@ public final class Coordinator {
   private final LevelRaiser levels;
   private final Set<Address> routers;
   private final KnownRouters witnesses;
+  private final Precedence precedence;
   private @Nullable Leadership leadership;
 
   private Coordinator(
@@ -64,6 +65,7 @@ public final class Coordinator {
     run = loop.random().nextLong();
     bypass = new Bypass(cluster.coordinators(), calls);
     excuses = new Excuses(loop);
+    precedence = new Precedence(loop);
     assurance = new Assurance(cluster.coordinators(), loop, calls);
     parts = new RaftRunner.Parts(cluster, tuning, loop, network, this::applied);
     membership = new Membership(parts, index, disk, calls, excuses);
@@ -219,6 +221,7 @@ public final class Coordinator {
    * While the log is replayed its maps are old ones, and a node that has none must not get them.
    */
   private void applied(Operation operation, ClusterMap map, MapState.Result result) {
+    precedence.applied(operation, map);
     parts.network().level().raise(map.featureLevel());
     if (!inTouch()) {
       return;
@@ -292,9 +295,12 @@ public final class Coordinator {
   private CompletableFuture<CoordinatorCalls.Reply> submitNow(CoordinatorCalls.Submit request) {
     Leadership duties = leadership();
     CoordinatorCalls.Ticket ticket = request.ticket();
-    return duties != null && (ticket == null || ticket.isGoodAt(ticket()))
+    if (duties == null || (ticket != null && !ticket.isGoodAt(ticket()))) {
+      return completedFuture(askTheLeader());
+    }
+    return precedence.admits(request.commands(), ticket)
         ? duties.submit(request.commands(), request.canWait())
-        : completedFuture(askTheLeader());
+        : duties.submit(List.of(Command.NOTHING), false).thenApply(Precedence::late);
   }
 
   private CoordinatorCalls.Ticket ticket() {

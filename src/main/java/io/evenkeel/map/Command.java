@@ -38,6 +38,20 @@ public sealed interface Command {
    */
   record AsOf(long mapVersion, Order order) implements Command {}
 
+  /**
+   * Follows a request's command in the log, and tells every coordinator of its {@link Intent}. It
+   * makes no version.
+   *
+   * @param ageNanos how long before this was sent the request reached its router
+   * @param heldNanos how much earlier it may have been made
+   * @param lastTry whether its router will refuse it if it is {@linkplain Outcome.Late late}
+   */
+  @Since(Claim.LEVEL)
+  record Claim(long request, List<Wish> wishes, long ageNanos, long heldNanos, boolean lastTry)
+      implements Command {
+    public static final int LEVEL = 17;
+  }
+
   /** Announces a run of a server. It changes no in-sync set. */
   record RegisterServer(String name, Address address, String machine, String zone, long bootId)
       implements Command {}

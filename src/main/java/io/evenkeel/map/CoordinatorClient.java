@@ -20,4 +20,12 @@ public interface CoordinatorClient {
    * The same, but the leader takes it only within a {@link Ticket}'s life of the permit holding.
    */
   CompletableFuture<Outcome> submit(Command command, Permit permit);
+
+  /**
+   * The same for a request's command, which is {@linkplain Outcome.Late late} if it goes against a
+   * later request. A client whose commands take effect at once has no order to restore.
+   */
+  default CompletableFuture<Outcome> submit(Command command, Intent intent, Permit permit) {
+    return submit(command, permit).whenComplete((outcome, _) -> intent.met(outcome));
+  }
 }

@@ -1,5 +1,7 @@
 package io.evenkeel.map;
 
+import io.evenkeel.wire.Since;
+
 /** What became of a command. */
 public sealed interface Outcome {
   /** The map is as the command asked, at that version. */
@@ -10,6 +12,13 @@ public sealed interface Outcome {
    * so the map, not this, says where things stand.
    */
   record Rejected(long version, Reason reason, String detail) implements Outcome {}
+
+  /**
+   * This copy of the command was not logged, since it may go against a later request's {@link
+   * Intent}. That version has every change that the leader had taken.
+   */
+  @Since(Command.Claim.LEVEL)
+  record Late(long version) implements Outcome {}
 
   /** No leader answered in time. The command may yet be applied. */
   record Unknown() implements Outcome {}

@@ -157,7 +157,7 @@ public final class Registration {
     switch (outcome) {
       case Outcome.Applied applied -> askedAtVersion = applied.version();
       case Outcome.Rejected rejected -> complain("It cannot register: " + rejected.detail());
-      case Outcome.Unknown _ -> {
+      case Outcome.Unknown _, Outcome.Late _ -> {
         complain("It is waiting for the coordinators");
         check();
       }

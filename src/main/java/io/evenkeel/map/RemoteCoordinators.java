@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinators as a server or router reaches them. It may be used from any thread. */
@@ -36,7 +37,12 @@ public final class RemoteCoordinators implements CoordinatorClient {
       long sinceNanos,
       boolean relayed,
       boolean canWait,
-      Permit permit) {}
+      @Nullable Intent intent,
+      Permit permit) {
+    boolean needsTicket() {
+      return intent != null || !permit.equals(Permit.ALWAYS);
+    }
+  }
 
   private final List<Address> coordinators;
   private final MapSource maps;
@@ -58,15 +64,22 @@ public final class RemoteCoordinators implements CoordinatorClient {
 
   @Override
   public CompletableFuture<Outcome> submit(Command command, Permit permit) {
+    return submit(command, Intent.none(), permit);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submit(Command command, Intent intent, Permit permit) {
+    ClusterMap map = maps.current();
+    Intent claimed = intent.countsIn(map) ? intent : null;
     return command instanceof Command.Order order && !order.equals(Command.NOTHING)
-        ? order(order, maps.current().version(), loop.nowNanos(), permit)
-        : enqueue(command, false, permit);
+        ? order(order, map.version(), loop.nowNanos(), claimed, permit)
+        : enqueue(command, false, claimed, permit);
   }
 
   /** Sends the order as of each newer version in turn, until one of them judges it. */
   private CompletableFuture<Outcome> order(
-      Command.Order order, long version, long sinceNanos, Permit permit) {
-    return enqueue(new Command.AsOf(version, order), false, permit)
+      Command.Order order, long version, long sinceNanos, @Nullable Intent intent, Permit permit) {
+    return enqueue(new Command.AsOf(version, order), false, intent, permit)
         .thenCompose(
             outcome -> {
               if (!(outcome instanceof Outcome.Rejected rejected)
@@ -75,16 +88,16 @@ public final class RemoteCoordinators implements CoordinatorClient {
               }
               return loop.nowNanos() - sinceNanos > PATIENCE_NANOS
                   ? CompletableFuture.completedFuture(new Outcome.Unknown())
-                  : order(order, rejected.version(), sinceNanos, permit);
+                  : order(order, rejected.version(), sinceNanos, intent, permit);
             });
   }
 
-  private CompletableFuture<Outcome> enqueue(Command command, boolean relayed, Permit permit) {
+  private CompletableFuture<Outcome> enqueue(Command command, boolean relayed, @Nullable Intent intent, Permit permit) {
     boolean canWait = relayed || Publications.canWait(command, maps.current());
     var waiting =
-        new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, permit);
-    // One with a permit of its own goes alone, and so does one that may be large.
-    if (!permit.equals(Permit.ALWAYS) || Command.definitionChars(command) > 0) {
+        new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, intent, permit);
+    // One with a ticket goes alone, and so does one that may be large.
+    if (waiting.needsTicket() || Command.definitionChars(command) > 0) {
       loop.execute(() -> send(List.of(waiting), 0));
       return waiting.outcome();
     }
@@ -190,15 +203,19 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private CompletableFuture<CoordinatorCalls.Reply> relay(CoordinatorCalls.Submit request) {
     return Futures.all(
             request.commands().stream()
-                .map(command -> enqueue(command, true, Permit.ALWAYS))
+                .map(command -> enqueue(command, true, null, Permit.ALWAYS))
                 .toList())
         .thenApply(CoordinatorCalls.Done::new);
   }
 
-  private static CoordinatorCalls.Submit requestFor(
+  private CoordinatorCalls.Submit requestFor(
       List<Waiting> batch, CoordinatorCalls.@Nullable Ticket ticket) {
+    Stream<Command> claim =
+        Stream.ofNullable(batch.getFirst().intent()).map(each -> each.claimAt(loop.nowNanos()));
     return new CoordinatorCalls.Submit(
-        batch.stream().map(Waiting::command).toList(), ticket, batch.getFirst().canWait());
+        Stream.concat(batch.stream().map(Waiting::command), claim).toList(),
+        ticket,
+        batch.getFirst().canWait());
   }
 
   private void send(List<Waiting> batch, int attempt) {
@@ -224,7 +241,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private CompletableFuture<CoordinatorCalls.Reply> call(
       Address coordinator, List<Waiting> batch, Duration timeout) {
     Permit permit = batch.getFirst().permit();
-    if (permit.equals(Permit.ALWAYS)) {
+    if (!batch.getFirst().needsTicket()) {
       return bypass.call(coordinator, requestFor(batch, null), timeout);
     }
     return bypass
@@ -233,9 +250,25 @@ public final class RemoteCoordinators implements CoordinatorClient {
             reply ->
                 reply instanceof CoordinatorCalls.Ticket ticket
                         && permit.state() == Permit.State.HOLDS
-                    ? bypass.call(coordinator, requestFor(batch, ticket), timeout)
+                    ? callWith(ticket, coordinator, batch, timeout)
                     : CompletableFuture.completedFuture(reply),
             loop);
+  }
+
+  private CompletableFuture<CoordinatorCalls.Reply> callWith(
+      CoordinatorCalls.Ticket ticket, Address coordinator, List<Waiting> batch, Duration timeout) {
+    Intent intent = batch.getFirst().intent();
+    return bypass
+        .call(coordinator, requestFor(batch, ticket), timeout)
+        .whenComplete(
+            (reply, _) -> {
+              if (intent != null) {
+                intent.met(
+                    reply instanceof CoordinatorCalls.Done(List<Outcome> outcomes)
+                        ? outcomes.getFirst()
+                        : new Outcome.Unknown());
+              }
+            });
   }
 
   private void answered(
@@ -265,6 +298,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
       case Outcome.Applied _ when waiting.command() instanceof Command.PublishGeneration -> {}
       case Outcome.Applied applied -> maps.heard(from, applied.version());
       case Outcome.Rejected rejected -> maps.heard(from, rejected.version());
+      case Outcome.Late late -> maps.heard(from, late.version());
       case Outcome.Unknown _ -> {}
     }
     waiting.outcome().complete(outcome);

@@ -7,6 +7,7 @@ import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Health;
+import io.evenkeel.map.Intent;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
@@ -61,6 +62,9 @@ public final class Coordination {
 
   private static final String WARMING_UP =
       "This router has just started. It answers already, and is rehearsing searches for up to 20 s so as to be ready for a full load.";
+
+  private static final String OVERTAKEN =
+      "the change may go against a request that reached the cluster after it";
 
   private static final int CHECKS_TO_DOUBT = 3;
   private static final long RETEST_MILLIS = 200;
@@ -384,8 +388,25 @@ public final class Coordination {
    * the permit has ended before it is sent.
    */
   public Optional<Outcome.Rejected> submit(Command command, Permit permit) {
+    return submit(command, Intent.none(), permit);
+  }
+
+  /**
+   * The same for a request's command. If it may go against a later request, it is rejected as a
+   * conflict, to be planned again, and in the end this throws a 429.
+   */
+  public Optional<Outcome.Rejected> submit(Command command, Intent intent, Permit permit) {
     permit.require();
-    return switch (coordinators.submit(command, permit).join()) {
+    return switch (coordinators.submit(command, intent, permit).join()) {
+      case Outcome.Late(long version) -> {
+        if (intent.isTooLate()) {
+          throw intent.isInDoubt()
+              ? unknown(OVERTAKEN + "; it may have been applied before that, and will not be now")
+              : ApiException.overloaded(OVERTAKEN + "; it was not applied");
+        }
+        awaitVersion(version);
+        yield Optional.of(new Outcome.Rejected(version, Outcome.Reason.CONFLICT, OVERTAKEN));
+      }
       case Outcome.Applied(long version) -> {
         awaitVersion(version);
         yield Optional.empty();
@@ -403,13 +424,50 @@ public final class Coordination {
     };
   }
 
+  /**
+   * Has the coordinators note the intent of a request that has found nothing to change, or throws a
+   * 503. If it returns true, the request must look again: an earlier one may just have been applied.
+   */
+  public boolean note(Intent intent, Permit permit) {
+    if (intent.isNoted() || !intent.countsIn(map())) {
+      return false;
+    }
+    permit.require();
+    if (isCoordinated()
+        && coordinators.submit(Command.NOTHING, intent, permit).join()
+            instanceof Outcome.Applied(long version)) {
+      awaitVersion(version);
+      return true;
+    }
+    throw ApiException.blocked(
+        "no majority of the coordinators answered, so an earlier change may yet go against this request");
+  }
+
+  /** Makes a request's plan. To one that only removes, a 404 is as final as success would be. */
+  public <T> T plan(Intent intent, Permit permit, Supplier<T> plan) {
+    try {
+      return plan.get();
+    } catch (ApiException e) {
+      if (e.status() == 404 && intent.onlyRemoves() && note(intent, permit)) {
+        return plan.get();
+      }
+      throw e;
+    }
+  }
+
   /** As {@link #submit}, but a rejection is a 400 in the coordinators' words. */
   public void apply(Command command, Permit permit) {
-    submit(command, permit)
-        .ifPresent(
-            rejected -> {
-              throw ApiException.badRequest(rejected.detail());
-            });
+    apply(command, Intent.none(), permit);
+  }
+
+  public void apply(Command command, Intent intent, Permit permit) {
+    Optional<String> why;
+    do {
+      why = submit(command, intent, permit).map(Outcome.Rejected::detail);
+    } while (why.equals(Optional.of(OVERTAKEN)));
+    if (why.isPresent()) {
+      throw ApiException.badRequest(why.get());
+    }
   }
 
   /** Blocks until the running servers have this router's map, and says whether all confirmed. */

@@ -13,6 +13,8 @@ import io.evenkeel.schema.json.Surrogates;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import io.evenkeel.map.Intent;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -97,12 +99,18 @@ public final class NamedBodies {
           kind.checkChange(name, body);
           return body;
         };
-    put(name, given, !request.params().flag("create", false), request.permit());
+    Intent intent = registry.toSet(request, name);
+    put(name, given, !request.params().flag("create", false), intent, request.permit());
     return acknowledged();
   }
 
   /** Stores a body, which it may change, or throws a 400. Blocks. */
   public void put(String name, Supplier<ObjectNode> given, boolean overwrites, Permit permit) {
+    put(name, given, overwrites, Intent.none(), permit);
+  }
+
+  private void put(
+      String name, Supplier<ObjectNode> given, boolean overwrites, Intent intent, Permit permit) {
     ObjectNode before;
     ObjectNode body;
     do {
@@ -114,7 +122,7 @@ public final class NamedBodies {
       if (Surrogates.hasHalf(body.toString())) {
         throw ApiException.badRequest("[" + name + "] has half of a surrogate pair");
       }
-    } while (!registry.set(name, before, body, permit));
+    } while (!registry.set(name, before, body, intent, permit));
   }
 
   private RestResponse get(RestRequest request) {
@@ -127,18 +135,26 @@ public final class NamedBodies {
   }
 
   private RestResponse delete(RestRequest request) {
+    registry.removeAll(
+        request,
+        request.params().names("name"),
+        () -> doomed(request),
+        (name, intent) -> {
+          while (!registry.set(name, registry.known().get(name), null, intent, request.permit())) {
+            var _ = registry.latest();
+          }
+        });
+    return acknowledged();
+  }
+
+  private Set<String> doomed(RestRequest request) {
     String pattern = request.params().require("name");
-    Map<String, ObjectNode> found = matching(request);
+    Set<String> found = matching(request).keySet();
     if (found.isEmpty() && !pattern.equals("*")) {
       throw ApiException.notFound("[" + pattern + "] is missing");
     }
-    found.keySet().forEach(kind::checkUnused);
-    for (String name : found.keySet()) {
-      while (!registry.set(name, registry.known().get(name), null, request.permit())) {
-        var _ = registry.latest();
-      }
-    }
-    return acknowledged();
+    found.forEach(kind::checkUnused);
+    return found;
   }
 
   private Map<String, ObjectNode> matching(RestRequest request) {

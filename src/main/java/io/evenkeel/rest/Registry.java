@@ -3,7 +3,14 @@ package io.evenkeel.rest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.http.Json;
+import io.evenkeel.http.RestRequest;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Intent;
+import io.evenkeel.map.Wish;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
@@ -56,6 +63,12 @@ public final class Registry<T> {
 
   /** Returns false if the entry is not as expected. A null stands for no entry. */
   public boolean set(String key, @Nullable T expected, @Nullable T value, Permit permit) {
+    return set(key, expected, value, Intent.none(), permit);
+  }
+
+  /** The same for a request. */
+  public boolean set(
+      String key, @Nullable T expected, @Nullable T value, Intent intent, Permit permit) {
     if (value != null) {
       checkReadable(key, text(value));
     }
@@ -64,11 +77,40 @@ public final class Registry<T> {
             prefix + key,
             expected == null ? null : storedText(key, expected),
             value == null ? null : text(value));
-    Optional<Outcome.Rejected> rejected = coordination.submit(command, permit);
+    Optional<Outcome.Rejected> rejected = coordination.submit(command, intent, permit);
     if (rejected.isPresent() && rejected.get().reason() == Outcome.Reason.INVALID) {
       throw ApiException.badRequest(rejected.get().detail());
     }
     return rejected.isEmpty();
+  }
+
+  /** That of a request to store its body under the key. */
+  public Intent toSet(RestRequest request, String key) {
+    var wish = Wish.of(pathOf(key), new String(request.body(), UTF_8));
+    return new Intent(request.arrived(), List.of(wish));
+  }
+
+  /**
+   * Removes the entries that {@code select} finds for those patterns, by calling {@code remove}
+   * with each key. If it finds none, or throws a 404, no earlier request will bring one either.
+   */
+  public void removeAll(
+      RestRequest request,
+      List<String> patterns,
+      Supplier<Collection<String>> select,
+      BiConsumer<String, Intent> remove) {
+    var intent =
+        new Intent(
+            request.arrived(), patterns.stream().map(this::pathOf).map(Wish::absent).toList());
+    Collection<String> keys = coordination.plan(intent, request.permit(), select);
+    if (keys.isEmpty() && coordination.note(intent, request.permit())) {
+      keys = select.get();
+    }
+    keys.forEach(key -> remove.accept(key, intent));
+  }
+
+  private List<String> pathOf(String key) {
+    return List.of("entry", prefix + key);
   }
 
   /** Throws a 400 unless every router, also of an earlier release, can read the entry back. */

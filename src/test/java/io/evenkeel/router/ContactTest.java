@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,25 +95,6 @@ class ContactTest {
 
     assertThat(contact.hasHeld(early)).isTrue();
     assertThat(contact.hasHeld(late)).isFalse();
-  }
-
-  @Test
-  @KnownBug(value = "given-up-deletion-erases-the-new-index", failsAt = "whether it is stale")
-  void soIsOneThatLayThereForHalfASecond() {
-    var request = new Arrived(nowNanos, 0);
-    nowNanos += Duration.ofMillis(500).toNanos();
-
-    assertThat(contact.hasHeld(request)).as("whether it is stale").isTrue();
-  }
-
-  @Test
-  @KnownBug(value = "given-up-deletion-erases-the-new-index", failsAt = "its permit")
-  void aRequestThatHadBegunChangesNothingAfterAFreezeOfASecond() {
-    Permit permit = contact.permit(Duration.ZERO);
-    nowNanos += Duration.ofSeconds(1).toNanos();
-    run(Duration.ofSeconds(5));
-
-    assertThat(permit.state()).as("its permit").isEqualTo(Permit.State.ENDED);
   }
 
   @Test

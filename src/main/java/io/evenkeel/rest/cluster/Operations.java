@@ -11,6 +11,8 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.map.Health;
+import io.evenkeel.map.Intent;
+import io.evenkeel.map.Wish;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.LossCheck;
 import io.evenkeel.map.RemoteCoordinators;
@@ -53,11 +55,11 @@ public final class Operations {
         Route.blocking("pinned", Role.READ, _ -> pinned(coordination.latest().join()))
             .on("GET", PINNED),
         Route.blocking(
-                "pin", Role.ADMIN, request -> pin(words(request), List.of(), request.permit()))
+                "pin", Role.ADMIN, request -> pin(words(request), List.of(), request))
             .on("PUT POST", PINNED)
             .body(Limits.JSON_BODY_BYTES),
         Route.blocking(
-                "unpin", Role.ADMIN, request -> pin(List.of(), words(request), request.permit()))
+                "unpin", Role.ADMIN, request -> pin(List.of(), words(request), request))
             .on("DELETE", PINNED)
             .body(Limits.JSON_BODY_BYTES));
   }
@@ -150,8 +152,16 @@ public final class Operations {
     return server;
   }
 
-  private RestResponse pin(List<String> added, List<String> removed, Permit permit) {
-    coordination.apply(new Command.ChangePins(added, removed), permit);
+  private RestResponse pin(List<String> added, List<String> removed, RestRequest request) {
+    List<Wish> wishes =
+        Stream.concat(
+                added.stream().map(word -> Wish.of(List.of("pin", word), "pinned")),
+                removed.stream().map(word -> Wish.absent(List.of("pin", word))))
+            .toList();
+    coordination.apply(
+        new Command.ChangePins(added, removed),
+        new Intent(request.arrived(), wishes),
+        request.permit());
     return pinned(coordination.map());
   }
 

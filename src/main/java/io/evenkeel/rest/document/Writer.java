@@ -12,6 +12,7 @@ import io.evenkeel.rest.index.Catalog;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import java.util.ArrayList;
@@ -193,7 +194,8 @@ final class Writer {
           return;
         }
         if (!creators(jobs).isEmpty()) {
-          coordinate(() -> indexes.createIfMissing(name, permit));
+          var request = new Arrived(arrival.nanos(), arrival.heldNanos());
+          coordinate(() -> indexes.createIfMissing(name, request, permit));
           return;
         }
         setbacks.holdBack(slice);

@@ -15,7 +15,8 @@ import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.Permit;
+import io.evenkeel.map.Intent;
+import io.evenkeel.map.Wish;
 import io.evenkeel.schema.Editions;
 import java.time.Duration;
 import java.util.List;
@@ -77,7 +78,7 @@ public final class Admin {
       return RestResponse.ok(
           Json.object().set(name, shown(indexes.define(name, request.body(), restored))));
     }
-    indexes.create(name, request.body(), restored, request.permit());
+    indexes.create(name, request, restored);
     Predicate<Coordination.Checkup> enough = checkup -> hasCopies(checkup.health(), wanted);
     Predicate<Coordination.Checkup> decided = enough.or(Admin::waitsForRoom);
     // The wait asks no server while the map is red, and so would not learn of the disks.
@@ -118,7 +119,7 @@ public final class Admin {
   private RestResponse delete(RestRequest request) {
     IndexExpression doomed = IndexExpression.of(request.params()).withoutAliases().withUnrestored();
     indexes.change(
-        request.permit(), change -> doomed.select(change.before()).forEach(change::delete));
+        new Intent(request.arrived(), Wishes.toDelete(doomed.parts())), request.permit(), change -> doomed.select(change.before()).forEach(change::delete));
     return RestResponse.ok(acknowledged());
   }
 
@@ -132,7 +133,8 @@ public final class Admin {
     redefine(
         selected,
         index -> Editions.withMappings(index.schema(), mappings, index.info().mappingVersion() + 1),
-        request.permit());
+        name -> Wishes.toMap(name, mappings),
+        request);
     return RestResponse.ok(acknowledged());
   }
 
@@ -145,7 +147,7 @@ public final class Admin {
       throw Invalid.request("no settings to update");
     }
     redefine(
-        selectLatest(request), index -> index.schema().withSettings(settings), request.permit());
+        selectLatest(request), index -> index.schema().withSettings(settings), name -> Wishes.toSet(name, settings), request);
     return RestResponse.ok(acknowledged());
   }
 
@@ -166,12 +168,16 @@ public final class Admin {
 
   /** A change that one of them refuses is made to none. */
   private void redefine(
-      List<OpenIndex> selected, Function<OpenIndex, String> change, Permit permit) {
+      List<OpenIndex> selected, Function<OpenIndex, String> change, Function<String, List<Wish>> wishes, RestRequest request) {
     selected.forEach(
         index -> {
           var _ = change.apply(index);
         });
-    selected.forEach(index -> indexes.redefine(index, change, permit));
+    var intent =
+        new Intent(
+            request.arrived(),
+            OpenIndex.names(selected).stream().map(wishes).flatMap(List::stream).toList());
+    selected.forEach(index -> indexes.redefine(index, change, intent, request.permit()));
   }
 
   /** As in OpenSearch, false means that the change is made but some server may not know yet. */

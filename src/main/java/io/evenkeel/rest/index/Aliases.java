@@ -8,6 +8,7 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.map.Intent;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
@@ -116,6 +117,7 @@ public record Aliases(Indexes indexes, Coordination coordination) {
   private RestResponse apply(RestRequest request, List<AliasChange> actions) {
     boolean restored = request.params().flag("restored", false);
     indexes.change(
+        new Intent(request.arrived(), Wishes.toChangeAliases(actions)),
         request.permit(),
         change -> {
           if (restored) {

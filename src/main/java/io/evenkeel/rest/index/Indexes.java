@@ -7,6 +7,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Intent;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.replication.Condition.NoIndex;
 import io.evenkeel.rest.Coordination;
@@ -181,30 +184,34 @@ public final class Indexes {
   }
 
   /** The same, but it creates the index if there is no such name. Blocks. */
-  public OpenIndex findOrCreate(String name, Permit permit) {
+  public OpenIndex findOrCreate(String name, Arrived request, Permit permit) {
     if (catalog().toWrite(name) == null) {
       catchUp(); // It may be an alias that was just added.
-      createIfMissing(name, permit);
+      createIfMissing(name, request, permit);
     }
     return toWrite(name);
   }
 
   /** Creates an index from the templates, unless the name is or comes to be in use. Blocks. */
-  public void createIfMissing(String name, Permit permit) {
-    CatalogChange change;
-    do {
-      change = new CatalogChange(catalog(), coordination.map().featureLevel());
-      if (!change.before().resolve(name).isEmpty()) {
-        return;
+  public void createIfMissing(String name, Arrived request, Permit permit) {
+    Intent intent = null;
+    for (var change = newChange(); change.before().resolve(name).isEmpty(); change = newChange()) {
+      Definition definition = Definition.of(templates.under(name, Json.object()), false);
+      create(change, name, definition, false);
+      if (intent == null) {
+        intent = new Intent(request, Wishes.toCreate(name, definition.aliases()));
       }
-      create(change, name, Definition.of(templates.under(name, Json.object()), false), false);
-    } while (!submit(change, permit));
+      submit(change, intent, permit);
+    }
   }
 
   /** Creates an index from a body of settings, mappings and aliases. Blocks. */
-  void create(String name, byte[] body, boolean restored, Permit permit) {
-    Definition definition = define(name, body, restored);
-    change(permit, change -> create(change, name, definition, restored));
+  void create(String name, RestRequest request, boolean restored) {
+    Definition definition = define(name, request.body(), restored);
+    change(
+        new Intent(request.arrived(), Wishes.toCreate(name, definition.aliases())),
+        request.permit(),
+        change -> create(change, name, definition, restored));
   }
 
   /** What such a body comes to, with its word lists and templates. Blocks. */
@@ -227,20 +234,34 @@ public final class Indexes {
   }
 
   /** Plans a change and makes it, planning again for as long as another comes between. Blocks. */
-  void change(Permit permit, Consumer<CatalogChange> plan) {
+  void change(Intent intent, Permit permit, Consumer<CatalogChange> plan) {
     catchUp();
+    Supplier<CatalogChange> planned =
+        () -> {
+          CatalogChange change = newChange();
+          plan.accept(change);
+          return change;
+        };
     CatalogChange change;
     do {
-      change = new CatalogChange(catalog(), coordination.map().featureLevel());
-      plan.accept(change);
+      change = coordination.plan(intent, permit, planned);
       permit.require(); // After the catalog was read, so that no later index is in the plan.
-    } while (!submit(change, permit));
+    } while (!submit(change, intent, permit));
   }
 
-  private boolean submit(CatalogChange change, Permit permit) {
+  /** The same for a step of the cluster's own work. */
+  void change(Permit permit, Consumer<CatalogChange> plan) {
+    change(Intent.none(), permit, plan);
+  }
+
+  private CatalogChange newChange() {
+    return new CatalogChange(catalog(), coordination.map().featureLevel());
+  }
+
+  private boolean submit(CatalogChange change, Intent intent, Permit permit) {
     Command.ChangeIndexes command = change.command();
     proposals().check(command, change.before().infos());
-    return refuseInvalid(coordination.submit(command, permit)).isEmpty();
+    return refuseInvalid(coordination.submit(command, intent, permit)).isEmpty();
   }
 
   private Proposals proposals() {
@@ -260,29 +281,34 @@ public final class Indexes {
     propose(
         index,
         index.schema().withDynamicFields(mappings, index.info().mappingVersion() + 1),
+        Intent.none(),
         permit);
   }
 
   /** Changes the definition, however many other changes come between. Blocks. */
-  void redefine(OpenIndex index, Function<OpenIndex, String> change, Permit permit) {
-    OpenIndex current = index;
-    String wanted = change.apply(current);
-    while (!wanted.equals(current.info().definition())
-        && !propose(
-            current,
-            WritableVersions.extendedIfHarmless(
-                current.schema(), wanted, current.info().mappingVersion() + 1),
-            permit)) {
-      current = reopen(current);
-      wanted = change.apply(current);
+  void redefine(OpenIndex index, Function<OpenIndex, String> change, Intent intent, Permit permit) {
+    for (OpenIndex current = index; ; current = reopen(current)) {
+      String wanted = change.apply(current);
+      boolean done =
+          wanted.equals(current.info().definition())
+              ? !coordination.note(intent, permit) && isCurrent(current)
+              : propose(
+                  current,
+                  WritableVersions.extendedIfHarmless(
+                      current.schema(), wanted, current.info().mappingVersion() + 1),
+                  intent,
+                  permit);
+      if (done) {
+        return;
+      }
     }
   }
 
   /** Returns false if another change came first. */
-  private boolean propose(OpenIndex index, String definition, Permit permit) {
+  private boolean propose(OpenIndex index, String definition, Intent intent, Permit permit) {
     var command = new Command.UpdateIndex(index.id(), index.info().mappingVersion(), definition);
     proposals().check(command, index.info());
-    return refuseInvalid(coordination.submit(command, permit)).isEmpty();
+    return refuseInvalid(coordination.submit(command, intent, permit)).isEmpty();
   }
 
   /** The same index with the newest mapping here. Throws a 404 if it has been deleted. */

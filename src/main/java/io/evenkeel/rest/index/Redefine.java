@@ -8,6 +8,7 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Intent;
 import io.evenkeel.redefine.RedefinitionTask;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Limits;
@@ -45,7 +46,8 @@ public record Redefine(
     indexes.catchUp();
     OpenIndex index = indexes.named(request.params().require("index")).join();
     var begun = new AtomicReference<RedefinitionTask>();
-    indexes.redefine(index, current -> begin(current, body, begun), request.permit());
+    var intent = new Intent(request.arrived(), Wishes.toRedefine(index.name(), body));
+    indexes.redefine(index, current -> begin(current, body, begun), intent, request.permit());
     RedefinitionTask task = requireNonNull(begun.get());
     if (!waits) {
       coordination.spread();

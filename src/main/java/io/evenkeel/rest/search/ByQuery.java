@@ -23,6 +23,7 @@ import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.search.ByQueryRequest.Kind;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
@@ -73,6 +74,7 @@ public final class ByQuery implements TaskWork {
    * Its writes do not yield, since a date grows vague over hours. Their conditions guard them
    * instead.
    */
+  private final Arrived arrived;
   private final WriteOp.Arrival arrival;
 
   /** When the request came, on each group's clock. */
@@ -114,7 +116,8 @@ public final class ByQuery implements TaskWork {
     tally = new ByQueryTally(request);
     waitedFor = http.params().flag("wait_for_completion", true);
     client = waitedFor ? http.permit() : Permit.ALWAYS;
-    arrival = WriteOp.Arrival.of(http.arrived(), false);
+    arrived = http.arrived();
+    arrival = WriteOp.Arrival.of(arrived, false);
     long nowMillis = searcher.clock().millis();
     List<OpenIndex> selected = indexes.selectLatest(request.indexes());
     sources =
@@ -357,7 +360,7 @@ public final class ByQuery implements TaskWork {
           : rewrites.index(found);
     }
     if (target == null) {
-      target = indexes.findOrCreate(destination.index(), permit);
+      target = indexes.findOrCreate(destination.index(), arrived, permit);
       refuseIfSource(target.name()); // The name may have become an alias since the request came.
     }
     return rewrites.copy(found, stored -> stillMatches(page, stored), destination, target);

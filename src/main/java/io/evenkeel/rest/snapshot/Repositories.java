@@ -7,6 +7,7 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.Intent;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Registry;
@@ -103,7 +104,7 @@ final class Repositories {
       parts.storage().check(repository);
       var _ = verify(repository, request.permit());
     }
-    replace(name, repository, request.permit());
+    replace(name, repository, registry.toSet(request, name), request.permit());
     return SnapshotApi.acknowledged();
   }
 
@@ -116,11 +117,15 @@ final class Repositories {
   }
 
   private RestResponse delete(RestRequest request) {
-    selected(request.params()).forEach(each -> replace(each.name(), null, request.permit()));
+    registry.removeAll(
+        request,
+        request.params().names("repository"),
+        () -> selected(request.params()).stream().map(Repository::name).toList(),
+        (name, intent) -> replace(name, null, intent, request.permit()));
     return SnapshotApi.acknowledged();
   }
 
-  private void replace(String name, @Nullable Repository next, Permit permit) {
+  private void replace(String name, @Nullable Repository next, Intent intent, Permit permit) {
     Repository before;
     do {
       permit.require();
@@ -135,7 +140,7 @@ final class Repositories {
           throw before.invalid("trying to modify or unregister repository that is currently used");
         }
       }
-    } while (!registry.set(name, before, next, permit));
+    } while (!registry.set(name, before, next, intent, permit));
     parts.jobs().matchLog(name, permit);
     parts.folders().forgetUnused(registry, permit);
   }

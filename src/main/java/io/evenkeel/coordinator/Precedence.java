@@ -1,0 +1,148 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Command.Claim;
+import io.evenkeel.map.CoordinatorCalls.Done;
+import io.evenkeel.map.CoordinatorCalls.Reply;
+import io.evenkeel.map.CoordinatorCalls.Ticket;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.map.Wish;
+import io.evenkeel.runtime.Clock;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a change to the catalog from going against what a later request wanted. Requests are dated
+ * by when they reached their routers. Their claims pass through the log, so that a new leader knows
+ * them too. Times are on this coordinator's clock. Confined to the loop.
+ */
+final class Precedence {
+  /** The kernel dates a request's arrival by its ticks, which are no longer than this. */
+  private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** Requests that came further apart are never reversed, however uncertain their dates are. */
+  private static final long VAGUEST_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final int MOST_WISHES = 20_000;
+
+  /**
+   * A request that came between these times, if its router's clock runs like this one.
+   *
+   * @param driftNanos how far off they can be if not
+   */
+  private record Dated(List<Wish> wishes, long earliestNanos, long latestNanos, long driftNanos) {
+    /** On any try but its last, a request is also late if only a better date could tell. */
+    boolean mayFollow(Dated other, boolean lastTry) {
+      long atMost = latestNanos - other.earliestNanos;
+      return atMost + driftNanos + other.driftNanos > VAGUEST_NANOS
+          || (lastTry ? earliestNanos - other.latestNanos : atMost) > TICK_NANOS;
+    }
+
+    /** Two wishes that both requests have, as to remove an alias everywhere and add it, agree. */
+    boolean contradicts(Dated other) {
+      Set<Wish> own = Set.copyOf(wishes);
+      Set<Wish> theirs = Set.copyOf(other.wishes);
+      return wishes.stream()
+          .anyMatch(
+              one ->
+                  other.wishes.stream()
+                      .anyMatch(
+                          two -> one.contradicts(two) && !(theirs.contains(one) && own.contains(two))));
+    }
+  }
+
+  private final Clock clock;
+
+  /** By request, the first noted first. */
+  private final LinkedHashMap<Long, Dated> claims = new LinkedHashMap<>();
+
+  private int wishes;
+  private long version;
+
+  /** Stands for every request that it may lack, if there is one. */
+  private @Nullable Dated forgotten;
+
+  Precedence(Clock clock) {
+    this.clock = clock;
+  }
+
+  /**
+   * Takes the commands that a leader is about to log, and notes their claim. Returns false if they
+   * must not be applied.
+   *
+   * @param ticket the router read its request's age after this was issued
+   */
+  boolean admits(List<Command> commands, @Nullable Ticket ticket) {
+    if (ticket == null || !(commands.getLast() instanceof Claim claim)) {
+      return true;
+    }
+    Dated dated = date(claim, ticket.issuedNanos() - claim.heldNanos());
+    if (!commands.getFirst().equals(Command.NOTHING) && isLate(claim, dated)) {
+      return false;
+    }
+    note(claim.request(), dated);
+    return true;
+  }
+
+  /** The reply to commands that were not admitted, from that to a read of the map. */
+  static Reply late(Reply read) {
+    return read instanceof Done(List<Outcome> outcomes)
+            && outcomes.getFirst() instanceof Outcome.Applied(long version)
+        ? new Done(List.of(new Outcome.Late(version)))
+        : read;
+  }
+
+  private boolean isLate(Claim claim, Dated dated) {
+    return (forgotten != null && forgotten.mayFollow(dated, claim.lastTry()))
+        || claims.entrySet().stream()
+            .filter(each -> each.getKey() != claim.request())
+            .map(Map.Entry::getValue)
+            .anyMatch(other -> other.mayFollow(dated, claim.lastTry()) && other.contradicts(dated));
+  }
+
+  /** Takes each entry of the log, and the map after it. */
+  void applied(Operation operation, ClusterMap map) {
+    if (operation instanceof Operation.Inherit || map.version() > version + 1) {
+      forget(clock.nowNanos()); // A checkpoint or a server's map stands for entries with claims.
+    }
+    version = map.version();
+    if (operation instanceof Operation.Batch(List<Command> commands)) {
+      // A claim that another leader took is dated as if it had only just been sent.
+      for (Command command : commands) {
+        if (command instanceof Claim claim && !claims.containsKey(claim.request())) {
+          note(claim.request(), date(claim, clock.nowNanos()));
+        }
+      }
+    }
+  }
+
+  /** The rates of two machines' clocks may differ by 2%. */
+  private Dated date(Claim claim, long sentAfterNanos) {
+    long age = claim.ageNanos();
+    return new Dated(claim.wishes(), sentAfterNanos - age, clock.nowNanos() - age, age / 50);
+  }
+
+  private void note(long request, Dated dated) {
+    Dated known = claims.get(request);
+    wishes += known == null ? dated.wishes.size() : 0;
+    if (known == null || dated.latestNanos - known.latestNanos < 0) {
+      claims.put(request, dated);
+    }
+    while (wishes > MOST_WISHES) {
+      Dated oldest = claims.pollFirstEntry().getValue();
+      wishes -= oldest.wishes.size();
+      forget(oldest.latestNanos + oldest.driftNanos);
+    }
+  }
+
+  private void forget(long nanos) {
+    if (forgotten == null || nanos - forgotten.latestNanos > 0) {
+      forgotten = new Dated(List.of(), nanos, nanos, 0);
+    }
+  }
+}

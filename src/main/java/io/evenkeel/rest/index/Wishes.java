@@ -1,0 +1,136 @@
+package io.evenkeel.rest.index;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.map.Wish;
+import io.evenkeel.schema.IndexSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What each kind of request wants of the indexes. Two requests whose wishes do not contradict each
+ * other may take effect in either order, so each wish is as narrow as it can be.
+ */
+final class Wishes {
+  private static final String SETTINGS = "settings";
+  private static final String MAPPINGS = "mappings";
+  private static final String ALIASES = "aliases";
+  private static final String PROPERTIES = "properties";
+
+  /** An action on more indexes counts as one on all, since each is paired with each alias. */
+  private static final int MOST_NAMED = 8;
+
+  private Wishes() {}
+
+  /** Any two agree, since the second of them finds that the index exists. */
+  static List<Wish> toCreate(String index, ObjectNode aliases) {
+    return Stream.concat(
+            Stream.of(SETTINGS, MAPPINGS).map(part -> Wish.of(path(index, part), "created")),
+            aliases
+                .propertyStream()
+                .map(each -> of(path(index, ALIASES, each.getKey()), each.getValue())))
+        .toList();
+  }
+
+  static List<Wish> toDelete(List<String> indexes) {
+    return patterns(indexes).map(index -> Wish.absent(path(index))).toList();
+  }
+
+  static List<Wish> toChangeAliases(List<AliasChange> actions) {
+    // Plain additions leave an alias the same in any order. Of two moves, only one can stand.
+    boolean moves =
+        actions.stream()
+            .anyMatch(action -> action.options() == null || action.options().has("is_write_index"));
+    var wishes = new ArrayList<Wish>();
+    for (AliasChange action : actions) {
+      if (action.removesIndexes()) {
+        wishes.addAll(toDelete(action.indexes()));
+      }
+      ObjectNode options = action.options();
+      List<String> indexes =
+          action.indexes().size() > MOST_NAMED ? List.of("*") : patterns(action.indexes()).toList();
+      for (String alias : options == null ? patterns(action.aliases()).toList() : action.aliases()) {
+        indexes.stream()
+            .map(index -> path(index, ALIASES, alias))
+            .forEach(path -> wishes.add(options == null ? Wish.absent(path) : of(path, options)));
+        if (options != null) {
+          wishes.add(Wish.of(List.of("alias", alias), moves ? indexes.toString() : ""));
+        }
+      }
+    }
+    return wishes;
+  }
+
+  static List<Wish> toSet(String index, JsonNode settings) {
+    var wishes = new ArrayList<Wish>();
+    addLeaves(path(index, SETTINGS), IndexSettings.overlay(Json.object(), settings), wishes);
+    return wishes;
+  }
+
+  static List<Wish> toMap(String index, JsonNode mappings) {
+    var wishes = new ArrayList<Wish>();
+    mappings
+        .propertyStream()
+        .filter(each -> !each.getKey().equals(PROPERTIES))
+        .forEach(each -> wishes.add(of(path(index, MAPPINGS, each.getKey()), each.getValue())));
+    addFields(index, "", mappings.path(PROPERTIES), wishes);
+    return wishes;
+  }
+
+  static List<Wish> toRedefine(String index, JsonNode request) {
+    var wishes = new ArrayList<>(toMap(index, request.path(MAPPINGS)));
+    if (request.path(SETTINGS).isObject()) {
+      wishes.addAll(toSet(index, request.get(SETTINGS)));
+    }
+    wishes.add(of(path(index, "edition"), request));
+    return wishes;
+  }
+
+  private static void addLeaves(List<String> path, JsonNode node, List<Wish> wishes) {
+    if (node.isObject()) {
+      node.forEachEntry(
+          (key, child) ->
+              addLeaves(Stream.concat(path.stream(), Stream.of(key)).toList(), child, wishes));
+    } else {
+      wishes.add(of(path, node));
+    }
+  }
+
+  /** A field's options go together, since one that is left out may be reset. */
+  private static void addFields(String index, String prefix, JsonNode fields, List<Wish> wishes) {
+    for (Map.Entry<String, JsonNode> field : fields.properties()) {
+      String name = prefix + field.getKey();
+      var options = new TreeMap<String, JsonNode>();
+      field.getValue().forEachEntry(options::put);
+      for (String inner : List.of(PROPERTIES, "fields")) {
+        JsonNode children = options.remove(inner);
+        if (children != null) {
+          addFields(index, name + ".", children, wishes);
+        }
+      }
+      options.remove("type"); // The map refuses a second one.
+      if (!options.isEmpty() || !field.getValue().has(PROPERTIES)) {
+        wishes.add(Wish.of(path(index, MAPPINGS, PROPERTIES, name), options.toString()));
+      }
+    }
+  }
+
+  /** Exclusions are passed over, so that these cover all that the request can select. */
+  private static Stream<String> patterns(List<String> parts) {
+    return parts.stream()
+        .filter(part -> !part.startsWith("-"))
+        .map(part -> part.equals("_all") ? "*" : part);
+  }
+
+  private static Wish of(List<String> path, JsonNode value) {
+    return Wish.of(path, value.toString());
+  }
+
+  private static List<String> path(String... steps) {
+    return Stream.concat(Stream.of("index"), Stream.of(steps)).toList();
+  }
+}

@@ -1,0 +1,217 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.http.SimHttp.Call;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * A change waits at one router, whose client's close is hidden, while later ones pass through the
+ * other. Requests are written as "METHOD url body".
+ */
+class LateChangesTest {
+  private static final String MOVE =
+      "POST /_aliases {'actions': [{'remove': {'index': '%s', 'alias': 'live'}},"
+          + " {'add': {'index': '%s', 'alias': 'live'}}]}";
+  private static final String TEMPLATE = "PUT /_index_template/t {'index_patterns': ['%s']}";
+  private static final String FIELDS = "PUT /a/_mapping {'properties': {%s}}";
+
+  private enum Holdup {
+    /** The request lies in the socket of a router that is frozen for half a second. */
+    UNREAD,
+    /** It has begun when its router freezes for a second. */
+    BEGUN,
+    /** Its router cannot reach the coordinators. */
+    CUT_OFF,
+    /** The same, and they have a new leader by the time that it can. */
+    ELECTION
+  }
+
+  private BackupScript run;
+
+  @ParameterizedTest
+  @EnumSource
+  void aChangeUndoesNoLaterOne(Holdup holdup) {
+    play(
+        () -> {
+          refused(holdup, "DELETE /a", "DELETE /a", "PUT /a");
+          refused(holdup, "DELETE /c*", "PUT /c/_doc/1 {}");
+          refused(holdup, "PUT /d", "PUT /d", "DELETE /d");
+          refused(holdup, MOVE.formatted("b", "a"), MOVE.formatted("b", "c"));
+          refused(
+              holdup,
+              "PUT /a/_settings {'index': {'refresh_interval': '-1'}}",
+              "PUT /a/_settings {'refresh_interval': '5s'}");
+          refused(
+              holdup, "PUT /a/_mapping {'_meta': {'v': 1}}", "PUT /a/_mapping {'_meta': {'w': 2}}");
+          refused(holdup, TEMPLATE.formatted("old*"), TEMPLATE.formatted("new*"));
+          refused(holdup, "DELETE /_index_template/t", TEMPLATE.formatted("newer*"));
+          refused(
+              holdup,
+              "DELETE /_evenkeel/pinned {'words': ['nurse']}",
+              "PUT /_evenkeel/pinned {'words': ['nurse']}");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norOneThatFoundNothingToChange(Holdup holdup) {
+    play(
+        () -> {
+          refused(holdup, "PUT /c", "DELETE /c");
+          refused(holdup, "PUT /d/_doc/1 {}", "DELETE /d?ignore_unavailable");
+          refused(holdup, "PUT /a/_alias/other", "DELETE /*/_alias/other");
+          refused(holdup, MOVE.formatted("b", "a"), MOVE.formatted("*", "b"));
+          refused(
+              holdup,
+              "PUT /a/_settings {'refresh_interval': '-1'}",
+              "PUT /a/_settings {'refresh_interval': null}");
+          refused(holdup, TEMPLATE.formatted("old*"), "DELETE /_index_template/t");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void changesThatAgreeAreAllMade(Holdup holdup) {
+    play(
+        () -> {
+          assertThat(race(holdup, "PUT /c", "PUT /c").json().at("/error/type").asText())
+              .isEqualTo("resource_already_exists_exception");
+          made(holdup, "PUT /d/_doc/1 {'x': 1}", "PUT /d/_doc/2 {'y': 1}");
+          made(holdup, "PUT /e", MOVE.formatted("*", "a"), "DELETE /c");
+          made(holdup, MOVE.formatted("*", "b"), MOVE.formatted("*", "b"));
+          made(holdup, "PUT /a/_alias/both", "PUT /b/_alias/both");
+          made(
+              holdup,
+              FIELDS.formatted("'o': {'properties': {'p': {'type': 'long'}, 'q': {'type': 'long'}}}"),
+              FIELDS.formatted("'o': {'properties': {'p': {'type': 'long'}, 'r': {'type': 'long'}}}"));
+          made(
+              holdup,
+              "PUT /a/_settings {'refresh_interval': '5s'}",
+              "PUT /a/_settings {'max_result_window': 50}",
+              "PUT /a/_settings {'index.refresh_interval': '5s'}");
+          made(holdup, TEMPLATE.formatted("x*"), TEMPLATE.formatted("x*"));
+          made(holdup, "DELETE /d", "PUT /d/_doc/3 {'z': 1}");
+        });
+  }
+
+  @Test
+  void oneClientsChangesAreNeverLate() {
+    play(
+        () -> {
+          for (int i = 0; i < 40; i++) {
+            assertThat(send(i % 2, i % 2 == 0 ? "PUT /c" : "DELETE /c").get().status())
+                .isEqualTo(200);
+          }
+        });
+  }
+
+  @Test
+  void aChangeThatWaitsOutAnElectionIsMade() {
+    play(
+        () -> {
+          run.cluster.coordinators.kill(run.cluster.coordinators.leader());
+
+          assertThat(send(0, "DELETE /a").get().status()).isEqualTo(200);
+        });
+  }
+
+  @Test
+  void aRequestWithVeryManyWishesIsStillJudged() {
+    String fields =
+        String.join(
+            ",", IntStream.range(0, 600).mapToObj("'f%d': {'type': 'long'}"::formatted).toList());
+    String many = "PUT /a,b/_mapping {'properties': {%s}}".formatted(fields);
+    play(() -> refused(Holdup.CUT_OFF, many, "DELETE /a", "PUT /a"));
+  }
+
+  private void play(Runnable events) {
+    Consumer<BackupScript> script =
+        started -> {
+          run = started;
+          send(1, "PUT /a").get();
+          send(1, "PUT /b {'aliases': {'live': {}}}").get();
+          events.run();
+        };
+    new BackupScript(_ -> new SimCluster.Shape(3, 3, 1, 3, 3, 2), script).run();
+  }
+
+  private void refused(Holdup holdup, String first, String... later) {
+    var catalogs = new ArrayList<String>();
+    Answer answer = race(holdup, first, () -> catalogs.add(catalog()), later);
+
+    assertThat(catalog()).as("after %s", first).isEqualTo(catalogs.getFirst());
+    assertThat(answer.status()).as("%s: %s", first, answer).isEqualTo(429);
+  }
+
+  private void made(Holdup holdup, String first, String... later) {
+    Answer answer = race(holdup, first, later);
+
+    assertThat(answer.status()).as("%s: %s", first, answer).isIn(200, 201);
+  }
+
+  private Answer race(Holdup holdup, String first, String... later) {
+    return race(holdup, first, () -> {}, later);
+  }
+
+  private Answer race(Holdup holdup, String first, Runnable afterLater, String... later) {
+    run.pass(5);
+    RouterProcess slow = run.cluster.routers.getFirst();
+    if (holdup == Holdup.UNREAD) {
+      slow.node.pause();
+    } else {
+      run.cluster.config.coordinators().forEach(each -> run.world.cut(slow.address, each));
+    }
+    long cameNanos = run.world.nowNanos();
+    Supplier<Answer> answer = send(0, first);
+    run.world.runFor(Duration.ofMillis(30));
+    if (holdup == Holdup.BEGUN) {
+      slow.node.pause();
+    }
+    Stream.of(later)
+        .forEach(each -> assertThat(send(1, each).get().status()).as(each).isIn(200, 201, 404));
+    afterLater.run();
+    int leader = run.cluster.coordinators.leader();
+    if (holdup == Holdup.ELECTION) {
+      run.cluster.coordinators.kill(leader);
+    }
+    Duration held = Duration.ofMillis(holdup == Holdup.UNREAD ? 450 : 1_000);
+    run.world.runFor(held.minusNanos(run.world.nowNanos() - cameNanos));
+    run.world.heal();
+    if (slow.node.isPaused()) {
+      slow.node.resume();
+    }
+    Answer got = answer.get();
+    if (holdup == Holdup.ELECTION) {
+      run.cluster.coordinators.start(leader);
+    }
+    return got;
+  }
+
+  private String catalog() {
+    var map = run.cluster.map();
+    return List.of(map.indexes(), map.registry(), map.pinnedWords()).toString();
+  }
+
+  /** Returns what waits for the reply. */
+  private Supplier<Answer> send(int router, String request) {
+    String[] parts = (request + " ").split(" ", 3);
+    var call = new Call(parts[0], parts[1], parts[2].strip().replace('\'', '"'));
+    var answers = new ArrayList<Answer>();
+    run.cluster.routers.get(router).http.send(call, () -> false, answers::add);
+    return () -> {
+      assertThat(run.world.runUntil(() -> !answers.isEmpty(), Duration.ofMinutes(1))).isTrue();
+      return answers.getFirst();
+    };
+  }
+}
