@@ -52,7 +52,9 @@ final class Precedence {
               one ->
                   other.wishes.stream()
                       .anyMatch(
-                          two -> one.contradicts(two) && !(theirs.contains(one) && own.contains(two))));
+                          two ->
+                              one.contradicts(two)
+                                  && !(theirs.contains(one) && own.contains(two))));
     }
   }
 

@@ -85,7 +85,11 @@ public final class Intent {
 
   Command.Claim claimAt(long nowNanos) {
     return new Command.Claim(
-        request, wishes, nowNanos - arrived.nanos(), arrived.heldNanos(), lateTries >= MOST_RETRIES);
+        request,
+        wishes,
+        nowNanos - arrived.nanos(),
+        arrived.heldNanos(),
+        lateTries >= MOST_RETRIES);
   }
 
   /** Takes the outcome of a command that was sent with its claim. */

@@ -92,10 +92,12 @@ public final class RemoteCoordinators implements CoordinatorClient {
             });
   }
 
-  private CompletableFuture<Outcome> enqueue(Command command, boolean relayed, @Nullable Intent intent, Permit permit) {
+  private CompletableFuture<Outcome> enqueue(
+      Command command, boolean relayed, @Nullable Intent intent, Permit permit) {
     boolean canWait = relayed || Publications.canWait(command, maps.current());
     var waiting =
-        new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, intent, permit);
+        new Waiting(
+            command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, intent, permit);
     // One with a ticket goes alone, and so does one that may be large.
     if (waiting.needsTicket() || Command.definitionChars(command) > 0) {
       loop.execute(() -> send(List.of(waiting), 0));

@@ -426,7 +426,8 @@ public final class Coordination {
 
   /**
    * Has the coordinators note the intent of a request that has found nothing to change, or throws a
-   * 503. If it returns true, the request must look again: an earlier one may just have been applied.
+   * 503. If it returns true, the request must look again: an earlier one may just have been
+   * applied.
    */
   public boolean note(Intent intent, Permit permit) {
     if (intent.isNoted() || !intent.countsIn(map())) {

@@ -6,20 +6,20 @@ import io.evenkeel.http.Json;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Intent;
-import io.evenkeel.map.Wish;
-import java.util.Collection;
-import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.map.Wish;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of one kind in the map's registry, as JSON under keys that share a prefix. */

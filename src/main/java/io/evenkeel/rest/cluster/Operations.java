@@ -12,17 +12,16 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.Intent;
-import io.evenkeel.map.Wish;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.LossCheck;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.Wish;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.Permit;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -54,12 +53,10 @@ public final class Operations {
             .on("POST", "/_evenkeel/accept_rollback"),
         Route.blocking("pinned", Role.READ, _ -> pinned(coordination.latest().join()))
             .on("GET", PINNED),
-        Route.blocking(
-                "pin", Role.ADMIN, request -> pin(words(request), List.of(), request))
+        Route.blocking("pin", Role.ADMIN, request -> pin(words(request), List.of(), request))
             .on("PUT POST", PINNED)
             .body(Limits.JSON_BODY_BYTES),
-        Route.blocking(
-                "unpin", Role.ADMIN, request -> pin(List.of(), words(request), request))
+        Route.blocking("unpin", Role.ADMIN, request -> pin(List.of(), words(request), request))
             .on("DELETE", PINNED)
             .body(Limits.JSON_BODY_BYTES));
   }

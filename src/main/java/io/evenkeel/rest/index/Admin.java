@@ -9,14 +9,14 @@ import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.Health;
+import io.evenkeel.map.Intent;
+import io.evenkeel.map.Wish;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.map.Intent;
-import io.evenkeel.map.Wish;
 import io.evenkeel.schema.Editions;
 import java.time.Duration;
 import java.util.List;
@@ -119,7 +119,9 @@ public final class Admin {
   private RestResponse delete(RestRequest request) {
     IndexExpression doomed = IndexExpression.of(request.params()).withoutAliases().withUnrestored();
     indexes.change(
-        new Intent(request.arrived(), Wishes.toDelete(doomed.parts())), request.permit(), change -> doomed.select(change.before()).forEach(change::delete));
+        new Intent(request.arrived(), Wishes.toDelete(doomed.parts())),
+        request.permit(),
+        change -> doomed.select(change.before()).forEach(change::delete));
     return RestResponse.ok(acknowledged());
   }
 
@@ -147,7 +149,10 @@ public final class Admin {
       throw Invalid.request("no settings to update");
     }
     redefine(
-        selectLatest(request), index -> index.schema().withSettings(settings), name -> Wishes.toSet(name, settings), request);
+        selectLatest(request),
+        index -> index.schema().withSettings(settings),
+        name -> Wishes.toSet(name, settings),
+        request);
     return RestResponse.ok(acknowledged());
   }
 
@@ -168,7 +173,10 @@ public final class Admin {
 
   /** A change that one of them refuses is made to none. */
   private void redefine(
-      List<OpenIndex> selected, Function<OpenIndex, String> change, Function<String, List<Wish>> wishes, RestRequest request) {
+      List<OpenIndex> selected,
+      Function<OpenIndex, String> change,
+      Function<String, List<Wish>> wishes,
+      RestRequest request) {
     selected.forEach(
         index -> {
           var _ = change.apply(index);

@@ -53,7 +53,8 @@ final class Wishes {
       ObjectNode options = action.options();
       List<String> indexes =
           action.indexes().size() > MOST_NAMED ? List.of("*") : patterns(action.indexes()).toList();
-      for (String alias : options == null ? patterns(action.aliases()).toList() : action.aliases()) {
+      for (String alias :
+          options == null ? patterns(action.aliases()).toList() : action.aliases()) {
         indexes.stream()
             .map(index -> path(index, ALIASES, alias))
             .forEach(path -> wishes.add(options == null ? Wish.absent(path) : of(path, options)));

@@ -75,6 +75,7 @@ public final class ByQuery implements TaskWork {
    * instead.
    */
   private final Arrived arrived;
+
   private final WriteOp.Arrival arrival;
 
   /** When the request came, on each group's clock. */

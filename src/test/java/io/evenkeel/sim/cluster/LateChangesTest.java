@@ -93,8 +93,10 @@ class LateChangesTest {
           made(holdup, "PUT /a/_alias/both", "PUT /b/_alias/both");
           made(
               holdup,
-              FIELDS.formatted("'o': {'properties': {'p': {'type': 'long'}, 'q': {'type': 'long'}}}"),
-              FIELDS.formatted("'o': {'properties': {'p': {'type': 'long'}, 'r': {'type': 'long'}}}"));
+              FIELDS.formatted(
+                  "'o': {'properties': {'p': {'type': 'long'}, 'q': {'type': 'long'}}}"),
+              FIELDS.formatted(
+                  "'o': {'properties': {'p': {'type': 'long'}, 'r': {'type': 'long'}}}"));
           made(
               holdup,
               "PUT /a/_settings {'refresh_interval': '5s'}",
