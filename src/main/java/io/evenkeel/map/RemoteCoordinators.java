@@ -212,8 +212,9 @@ public final class RemoteCoordinators implements CoordinatorClient {
 
   private CoordinatorCalls.Submit requestFor(
       List<Waiting> batch, CoordinatorCalls.@Nullable Ticket ticket) {
+    Intent intent = batch.getFirst().intent();
     Stream<Command> claim =
-        Stream.ofNullable(batch.getFirst().intent()).map(each -> each.claimAt(loop.nowNanos()));
+        intent == null ? Stream.of() : Stream.of(intent.claimAt(loop.nowNanos()));
     return new CoordinatorCalls.Submit(
         Stream.concat(batch.stream().map(Waiting::command), claim).toList(),
         ticket,
