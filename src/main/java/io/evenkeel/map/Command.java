@@ -42,7 +42,7 @@ public sealed interface Command {
    * Follows a request's command in the log, and tells every coordinator of its {@link Intent}. It
    * makes no version.
    *
-   * @param ageNanos how long before this was sent the request reached its router
+   * @param ageNanos how long before this was sent the request reached its router, at least
    * @param heldNanos how much earlier it may have been made
    * @param lastTry whether its router will refuse it if it is {@linkplain Outcome.Late late}
    */

@@ -87,8 +87,8 @@ public final class Intent {
     return new Command.Claim(
         request,
         wishes,
-        nowNanos - arrived.nanos(),
-        arrived.heldNanos(),
+        nowNanos - arrived.nanos() - arrived.doubtNanos(),
+        arrived.heldNanos() + arrived.doubtNanos(),
         lateTries >= MOST_RETRIES);
   }
 

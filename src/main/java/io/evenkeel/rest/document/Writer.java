@@ -194,7 +194,7 @@ final class Writer {
           return;
         }
         if (!creators(jobs).isEmpty()) {
-          var request = new Arrived(arrival.nanos(), arrival.heldNanos());
+          var request = new Arrived(arrival.nanos(), arrival.heldNanos(), arrival.doubtNanos());
           coordinate(() -> indexes.createIfMissing(name, request, permit));
           return;
         }

@@ -26,7 +26,7 @@ class LateChangesTest {
   private static final String TEMPLATE = "PUT /_index_template/t {'index_patterns': ['%s']}";
   private static final String FIELDS = "PUT /a/_mapping {'properties': {%s}}";
 
-  private enum Holdup {
+  enum Holdup {
     /** The request lies in the socket of a router that is frozen for half a second. */
     UNREAD,
     /** It has begun when its router freezes for a second. */
@@ -141,8 +141,8 @@ class LateChangesTest {
     Consumer<BackupScript> script =
         started -> {
           run = started;
-          send(1, "PUT /a").get();
-          send(1, "PUT /b {'aliases': {'live': {}}}").get();
+          run.ok("PUT", "/a", "");
+          run.ok("PUT", "/b", "{'aliases': {'live': {}}}");
           events.run();
         };
     new BackupScript(_ -> new SimCluster.Shape(3, 3, 1, 3, 3, 2), script).run();
