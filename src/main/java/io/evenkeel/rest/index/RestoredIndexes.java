@@ -1,13 +1,16 @@
 package io.evenkeel.rest.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.backup.RestoreNote;
+import io.evenkeel.backup.RestoreNote.Alias;
+import io.evenkeel.backup.RestoreNote.Plan;
+import io.evenkeel.backup.RestoreTargets;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
@@ -19,104 +22,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Indexes that are being restored from a snapshot. Each has a {@link Note} in its definition, and
- * until that is gone it takes no search, read or write, and has no alias. Every method blocks.
+ * Indexes that are being restored from a snapshot. Each has a {@link RestoreNote} in its
+ * definition, and until that is gone it takes no search, read or write, and has no alias. Every
+ * method blocks.
  */
-public record RestoredIndexes(Indexes indexes) {
-  /**
-   * An alias to give at the end, unless an index has it by then which did not share it.
-   *
-   * @param sharers those that did, unless its note has an {@link Origin}
-   * @param was its name in the snapshot, if that is another
-   */
-  public record Alias(
-      String name,
-      ObjectNode options,
-      List<String> sharers,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String was) {
-    public String storedName() {
-      return was == null ? name : was;
-    }
-  }
-
-  /**
-   * What it takes, beside the snapshot, to tell which indexes shared an alias with this one.
-   *
-   * @param deletedMillis equal for the indexes whose definitions are from the same time
-   */
-  public record Origin(Renaming renaming, long deletedMillis) {}
-
-  /**
-   * Where an index comes from.
-   *
-   * @param sequel the uuid of a later, hidden snapshot that stands in for that one, if any
-   * @param index its name in the snapshot
-   * @param untilMillis the moment that it is restored to, or 0 for that of the snapshot
-   * @param lastRound the round of the log that it ends with, if wrong clocks have made that later
-   * @param together how many indexes the job restores
-   * @param failure why it will never be whole, if so
-   */
-  public record Note(
-      String job,
-      String repository,
-      String snapshot,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sequel,
-      String index,
-      long untilMillis,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String lastRound,
-      List<Alias> aliases,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin origin,
-      int together,
-      @Nullable String failure) {
-    private Note with(int count, @Nullable String why) {
-      return new Note(
-          job,
-          repository,
-          snapshot,
-          sequel,
-          index,
-          untilMillis,
-          lastRound,
-          aliases,
-          origin,
-          count,
-          why);
-    }
-
-    /** The same with each alias's sharers in place of an origin. */
-    public Note listing(Function<Alias, List<String>> sharers) {
-      List<Alias> listed =
-          Lists.map(
-              aliases, alias -> new Alias(alias.name, alias.options, sharers.apply(alias), null));
-      return new Note(
-          job,
-          repository,
-          snapshot,
-          sequel,
-          index,
-          untilMillis,
-          lastRound,
-          listed,
-          null,
-          together,
-          failure);
-    }
-  }
-
-  /** An index to create, with a definition as another map held it. */
-  public record Plan(String name, ObjectNode definition, Note note) {}
-
-  public static Note noteOf(OpenIndex index) {
-    return Json.MAPPER.convertValue(requireNonNull(index.schema().restore()), Note.class);
-  }
-
-  /** Whether a definition is that of an index which is not being restored. */
-  public static boolean isWhole(String definition) {
-    return Schema.parse(definition).restore() == null;
+public record RestoredIndexes(Indexes indexes) implements RestoreTargets {
+  public static RestoreNote noteOf(OpenIndex index) {
+    return RestoreNote.of(index.info());
   }
 
   /** An index that is being restored, and is to have that name or alias when it opens. */
@@ -126,7 +40,8 @@ public record RestoredIndexes(Indexes indexes) {
         .filter(
             index ->
                 index.name().equals(name)
-                    || noteOf(index).aliases.stream().anyMatch(alias -> alias.name.equals(name)))
+                    || noteOf(index).aliases().stream()
+                        .anyMatch(alias -> alias.name().equals(name)))
         .findFirst();
   }
 
@@ -136,12 +51,12 @@ public record RestoredIndexes(Indexes indexes) {
   }
 
   private static String describe(OpenIndex index) {
-    Note note = noteOf(index);
+    RestoreNote note = noteOf(index);
     String what =
-        "[%s] from snapshot [%s:%s]".formatted(index.name(), note.repository, note.snapshot);
-    return note.failure == null
+        "[%s] from snapshot [%s:%s]".formatted(index.name(), note.repository(), note.snapshot());
+    return note.failure() == null
         ? "The restore of " + what + " is under way. The index opens when it is whole."
-        : "The restore of " + what + " has failed: " + note.failure + ". Delete the index.";
+        : "The restore of " + what + " has failed: " + note.failure() + ". Delete the index.";
   }
 
   /** That health, but at best yellow while any index is not whole, or cannot be read. */
@@ -156,9 +71,14 @@ public record RestoredIndexes(Indexes indexes) {
     return all;
   }
 
-  /** The job's indexes as this router knows them, in order of id. */
-  public List<OpenIndex> of(String job) {
-    return of(job, indexes.catalog());
+  @Override
+  public List<IndexInfo> of(String job) {
+    return Lists.map(of(job, indexes.catalog()), OpenIndex::info);
+  }
+
+  @Override
+  public IndexInfo withId(long id) {
+    return indexes.withId("being restored", id).info();
   }
 
   private static List<OpenIndex> of(String job, Catalog catalog) {
@@ -169,18 +89,15 @@ public record RestoredIndexes(Indexes indexes) {
   }
 
   private static boolean belongsTo(String job, OpenIndex index) {
-    return !index.isWhole() && noteOf(index).job.equals(job);
+    return !index.isWhole() && noteOf(index).job().equals(job);
   }
 
-  /**
-   * Those very indexes as this router now knows them. Throws a 404 if one is gone, even if another
-   * has taken its name.
-   */
-  public List<OpenIndex> current(List<OpenIndex> earlier) {
-    return current(earlier, indexes.catalog());
+  @Override
+  public List<IndexInfo> current(List<IndexInfo> earlier) {
+    return Lists.map(current(earlier, indexes.catalog()), OpenIndex::info);
   }
 
-  private static List<OpenIndex> current(List<OpenIndex> earlier, Catalog catalog) {
+  private static List<OpenIndex> current(List<IndexInfo> earlier, Catalog catalog) {
     return Lists.map(
         earlier,
         index ->
@@ -201,36 +118,33 @@ public record RestoredIndexes(Indexes indexes) {
     var created = new ArrayList<OpenIndex>();
     try {
       for (Plan plan : plans) {
-        plan.note.aliases.forEach(alias -> IndexNames.checkAlias(alias.name));
+        plan.note().aliases().forEach(alias -> IndexNames.checkAlias(alias.name()));
         String body =
             Surrogates.escaped(
-                plan.definition.deepCopy().retain("settings", "mappings").toString());
+                plan.definition().deepCopy().retain("settings", "mappings").toString());
         Schema schema =
             noted(
                 Schema.parse(Schema.defineRestored(body.getBytes(UTF_8))),
-                plan.note.with(plans.size(), null));
+                plan.note().with(plans.size(), null));
         indexes.change(
-            permit, change -> change.create(plan.name, schema, Json.object(), nowMillis));
-        OpenIndex index = indexes.catalog().index(plan.name);
-        if (index == null || !belongsTo(plan.note.job, index)) {
-          throw deleted(plan.name);
+            permit, change -> change.create(plan.name(), schema, Json.object(), nowMillis));
+        OpenIndex index = indexes.catalog().index(plan.name());
+        if (index == null || !belongsTo(plan.note().job(), index)) {
+          throw deleted(plan.name());
         }
         created.add(index);
       }
       lastStep.run();
       return created;
     } catch (RuntimeException e) {
-      plans.stream().limit(1).forEach(plan -> delete(plan.note.job, Permit.ALWAYS));
+      plans.stream().limit(1).forEach(plan -> delete(plan.note().job(), Permit.ALWAYS));
       throw e;
     }
   }
 
-  /**
-   * Opens those indexes and gives them their aliases, in one step, or throws a 404 if one is gone.
-   * Of two that cannot share an alias, the first gets it.
-   */
+  @Override
   public void open(
-      List<OpenIndex> filled, BiFunction<Note, Alias, Set<String>> sharers, Permit permit) {
+      List<IndexInfo> filled, BiFunction<RestoreNote, Alias, Set<String>> sharers, Permit permit) {
     indexes.change(
         permit,
         change -> {
@@ -238,8 +152,9 @@ public record RestoredIndexes(Indexes indexes) {
           for (OpenIndex index : current(filled, change.before())) {
             if (!index.isWhole()) { // Or else an earlier try has opened it.
               change.redefine(index, Schema.parse(index.schema().withRestore(null)));
-              Note note = noteOf(index);
-              note.aliases.forEach(alias -> give(alias, sharers.apply(note, alias), index, change));
+              RestoreNote note = noteOf(index);
+              note.aliases()
+                  .forEach(alias -> give(alias, sharers.apply(note, alias), index, change));
             }
           }
         });
@@ -248,37 +163,38 @@ public record RestoredIndexes(Indexes indexes) {
   /** As with an export, an index joins an alias only if no search can then find a listing twice. */
   private static void give(
       Alias alias, Set<String> sharers, OpenIndex index, CatalogChange change) {
-    if (change.before().index(alias.name) != null) {
+    if (change.before().index(alias.name()) != null) {
       return;
     }
     List<OpenIndex> holders =
         change.before().all().stream()
-            .filter(other -> change.aliasesOf(other).has(alias.name))
+            .filter(other -> change.aliasesOf(other).has(alias.name()))
             .toList();
     if (sharers.containsAll(OpenIndex.names(holders))) {
-      ObjectNode options = alias.options.deepCopy();
+      ObjectNode options = alias.options().deepCopy();
       if (options.path("is_write_index").asBoolean()
           && holders.stream()
               .anyMatch(
                   other ->
                       change
                           .aliasesOf(other)
-                          .path(alias.name)
+                          .path(alias.name())
                           .path("is_write_index")
                           .asBoolean())) {
         options.remove("is_write_index");
       }
-      change.aliasesOf(index).set(alias.name, options);
+      change.aliasesOf(index).set(alias.name(), options);
     }
   }
 
+  @Override
   public void fail(String job, String reason, Permit permit) {
     indexes.change(
         permit,
         change -> {
           for (OpenIndex index : of(job, change.before())) {
-            Note note = noteOf(index);
-            change.redefine(index, noted(index.schema(), note.with(note.together, reason)));
+            RestoreNote note = noteOf(index);
+            change.redefine(index, noted(index.schema(), note.with(note.together(), reason)));
           }
         });
   }
@@ -287,7 +203,7 @@ public record RestoredIndexes(Indexes indexes) {
     indexes.change(permit, change -> of(job, change.before()).forEach(change::delete));
   }
 
-  private static Schema noted(Schema schema, Note note) {
+  private static Schema noted(Schema schema, RestoreNote note) {
     return Schema.parse(schema.withRestore(Json.MAPPER.valueToTree(note)));
   }
 }

@@ -1,6 +1,8 @@
 package io.evenkeel.rest.snapshot;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.backup.RepositoryJob;
+import io.evenkeel.backup.SnapshotParts;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.ApiException;

@@ -1,6 +1,9 @@
 package io.evenkeel.rest.snapshot;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.backup.RepositoryJob;
+import io.evenkeel.backup.Shipping;
+import io.evenkeel.backup.SnapshotParts;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
@@ -37,13 +40,9 @@ final class Repositories {
   private final SnapshotParts parts;
   private final Registry<Repository> registry;
 
-  Repositories(SnapshotParts parts) {
+  Repositories(SnapshotParts parts, Coordination coordination) {
     this.parts = parts;
-    registry = registryIn(parts.coordination());
-  }
-
-  static Registry<Repository> registryIn(Coordination coordination) {
-    return new Registry<>(coordination, Repository.KEYS, Repository.class);
+    registry = new Registry<>(coordination, Repository.KEYS, Repository.class);
   }
 
   List<Route> routes() {
@@ -99,7 +98,7 @@ final class Repositories {
     repository.check();
     var _ = Shipping.intervalOf(repository);
     var _ = parts.storage().allowed(repository);
-    parts.folders().forgetUnused(registry, request.permit());
+    parts.folders().forgetUnused(request.permit());
     if (request.params().flag("verify", true)) {
       parts.storage().check(repository);
       var _ = verify(repository, request.permit());
@@ -142,7 +141,7 @@ final class Repositories {
       }
     } while (!registry.set(name, before, next, intent, permit));
     parts.jobs().matchLog(name, permit);
-    parts.folders().forgetUnused(registry, permit);
+    parts.folders().forgetUnused(permit);
   }
 
   /** Writes a file, and has every node look for it. Gives those that answered. */

@@ -5,28 +5,40 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.backup.Moments;
+import io.evenkeel.backup.Renaming;
+import io.evenkeel.backup.RepositoryJob;
+import io.evenkeel.backup.RestoreNote;
+import io.evenkeel.backup.Restoring;
+import io.evenkeel.backup.SnapshotParts;
+import io.evenkeel.backup.StoredState;
+import io.evenkeel.backup.Turn;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
-import io.evenkeel.rest.index.Renaming;
 import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Damage;
 import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.blob.Repository;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -35,7 +47,11 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The endpoints that start a restore and show how far it has got. */
-record Restores(SnapshotParts parts, Repositories repositories) {
+record Restores(
+    SnapshotParts parts,
+    Repositories repositories,
+    RestoredIndexes restored,
+    GlobalState globalState) {
   private static final String ABANDONED = "its router failed while beginning it";
 
   /** What OpenSearch's clients require of a shard's recovery. */
@@ -102,36 +118,35 @@ record Restores(SnapshotParts parts, Repositories repositories) {
             parts.snapshotsIn(repository).stream()
                 .filter(id -> id.name().equals(name))
                 .findAny()
-                .orElseThrow(() -> Snapshots.missing(repository, name)));
+                .orElseThrow(() -> repository.missingSnapshot(name)));
     Manifest manifest;
-    GlobalState.Stored state;
+    StoredState state;
     Moments.Found found;
     try {
       manifest = archive.manifest(job.snapshot());
       List<Manifest.Index> chosen = choose(manifest, body);
       archive.requireLayers(new Manifest(chosen, List.of()));
       found = new Moments(parts, job).find(chosen, options.get("until"), request.permit());
-      state = global ? new GlobalState(parts).read(job, manifest, found.moments()) : null;
+      state =
+          global
+              ? StoredState.read(parts, globalState.pipelinesPath(), job, manifest, found.moments())
+              : null;
     } catch (Damage damage) {
-      throw refusal(job, Snapshots.whyUnrestored(parts, job, damage));
+      throw refusal(job, Restoring.whyUnrestored(parts, job, damage));
     }
     // An alias goes to the first that had it, so an index comes before any that it outlived.
-    List<RestoredIndexes.Plan> unlisted =
+    List<RestoreNote.Plan> plans =
         found.moments().stream()
             .sorted(Comparator.comparingLong(Moments.Moment::deletedMillis).reversed())
             .map(moment -> plan(job, moment, options))
             .toList();
-    List<RestoredIndexes.Plan> plans =
-        parts.coordination().map().featureLevel() >= Sharers.LEVEL
-            ? unlisted
-            : Sharers.listedIn(unlisted, manifest);
     Permit client = request.permit();
     var created = new ArrayList<OpenIndex>();
     var leftOut = new TreeMap<String, String>();
     Runnable lastStep =
         () -> {
           if (state != null) {
-            leftOut.putAll(new GlobalState(parts).restore(state, treatment, client));
+            leftOut.putAll(globalState.restore(state, treatment, client));
           }
         };
     var _ =
@@ -145,15 +160,14 @@ record Restores(SnapshotParts parts, Repositories repositories) {
                   var _ =
                       archive
                           .find(job.snapshot())
-                          .orElseThrow(() -> Snapshots.missing(repository, name));
-                  created.addAll(
-                      parts.restored().create(plans, parts.time().millis(), client, lastStep));
+                          .orElseThrow(() -> repository.missingSnapshot(name));
+                  created.addAll(restored.create(plans, parts.time().millis(), client, lastStep));
                 });
     if (created.size() < plans.size()) {
       throw refusal(job, ABANDONED);
     }
     ObjectNode reply = waits ? await(job, created, client) : accepted(job, created);
-    Moments.nameGivenUp(found.returns(), reply);
+    nameGivenUp(found.returns(), reply);
     if (!leftOut.isEmpty()) {
       reply.putPOJO("left_out", leftOut);
     }
@@ -162,7 +176,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
 
   private static ObjectNode accepted(RepositoryJob job, List<OpenIndex> created) {
     ObjectNode body = Json.object().put("accepted", true).put("restore_uuid", job.id());
-    Moments.name(created, body);
+    nameMoment(created, body);
     ObjectNode byName = body.putObject("indices");
     created.forEach(
         index ->
@@ -173,13 +187,36 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     return body;
   }
 
+  /** Says in a reply which moment a restore reaches, if that is later than its snapshot. */
+  private static void nameMoment(List<OpenIndex> created, ObjectNode reply) {
+    long millis = created.isEmpty() ? 0 : RestoredIndexes.noteOf(created.getFirst()).untilMillis();
+    if (millis != 0) {
+      reply.put(
+          "until", millis == Long.MAX_VALUE ? "deletion" : Instant.ofEpochMilli(millis).toString());
+    }
+  }
+
+  /** Says in a reply which periods' writes the cluster gave up when it began those branches. */
+  private static void nameGivenUp(List<Branch> returns, ObjectNode reply) {
+    var numbers = new HashSet<Integer>();
+    for (Branch branch : returns) {
+      if (numbers.add(branch.number())) {
+        ObjectNode period = reply.withArrayProperty("given_up").addObject();
+        if (branch.keptMillis() != 0) {
+          period.put("from", Instant.ofEpochMilli(branch.keptMillis()).toString());
+        }
+        period.put("until", Instant.ofEpochMilli(branch.givenUpMillis()).toString());
+      }
+    }
+  }
+
   private static List<String> aliasesDue(OpenIndex unrestored) {
-    return Lists.map(RestoredIndexes.noteOf(unrestored).aliases(), RestoredIndexes.Alias::name);
+    return Lists.map(RestoredIndexes.noteOf(unrestored).aliases(), RestoreNote.Alias::name);
   }
 
   /** Deletes the indexes that one restore has not opened, and no others of the same names. */
   private RestResponse discard(RestRequest request) {
-    parts.restored().delete(request.params().require("uuid"), request.permit());
+    restored.delete(request.params().require("uuid"), request.permit());
     return SnapshotApi.acknowledged();
   }
 
@@ -200,11 +237,10 @@ record Restores(SnapshotParts parts, Repositories repositories) {
         });
   }
 
-  private static RestoredIndexes.Plan plan(
-      RepositoryJob job, Moments.Moment moment, Params options) {
+  private static RestoreNote.Plan plan(RepositoryJob job, Moments.Moment moment, Params options) {
     Manifest.Index index = moment.index();
     ObjectNode definition = parse(moment.definition());
-    var aliases = new ArrayList<RestoredIndexes.Alias>();
+    var aliases = new ArrayList<RestoreNote.Alias>();
     if (options.flag("include_aliases", true)) {
       definition
           .path("aliases")
@@ -212,13 +248,13 @@ record Restores(SnapshotParts parts, Repositories repositories) {
               (alias, settings) -> {
                 String name = Renaming.of("rename_alias", options).apply(alias);
                 aliases.add(
-                    new RestoredIndexes.Alias(
+                    new RestoreNote.Alias(
                         name, (ObjectNode) settings, List.of(), name.equals(alias) ? null : alias));
               });
     }
     Renaming renaming = Renaming.of("rename", options);
     var note =
-        new RestoredIndexes.Note(
+        new RestoreNote(
             job.id(),
             job.repository().name(),
             job.snapshot().name(),
@@ -227,10 +263,10 @@ record Restores(SnapshotParts parts, Repositories repositories) {
             moment.goal().millis(),
             moment.goal().lastRound(),
             aliases,
-            new RestoredIndexes.Origin(renaming, moment.deletedMillis()),
+            new RestoreNote.Origin(renaming, moment.deletedMillis()),
             0,
             null);
-    return new RestoredIndexes.Plan(renaming.apply(index.id().name()), definition, note);
+    return new RestoreNote.Plan(renaming.apply(index.id().name()), definition, note);
   }
 
   private static ObjectNode parse(String json) {
@@ -240,21 +276,20 @@ record Restores(SnapshotParts parts, Repositories repositories) {
   /** A client that is told of a failure needs no index to be left behind as a sign of it. */
   private ObjectNode await(RepositoryJob job, List<OpenIndex> created, Permit client) {
     parts.jobs().await(job, client);
-    List<OpenIndex> unfinished = parts.restored().of(job.id());
+    List<IndexInfo> unfinished = restored.of(job.id());
     if (!unfinished.isEmpty()) {
-      parts.restored().delete(job.id(), client);
+      restored.delete(job.id(), client);
       throw refusal(
-          job,
-          requireNonNullElse(RestoredIndexes.noteOf(unfinished.getFirst()).failure(), ABANDONED));
+          job, requireNonNullElse(RestoreNote.of(unfinished.getFirst()).failure(), ABANDONED));
     }
     ObjectNode result = Json.object().put("snapshot", job.snapshot().name());
-    Moments.name(created, result);
+    nameMoment(created, result);
     ArrayNode names = result.putArray("indices");
     for (OpenIndex index : created) {
-      OpenIndex opened = opened(job, index);
+      Schema opened = opened(job, index);
       names.add(index.name());
       aliasesDue(index).stream()
-          .filter(alias -> !opened.schema().aliases().has(alias))
+          .filter(alias -> !opened.aliases().has(alias))
           .forEach(alias -> result.withArrayProperty("aliases_in_use").add(alias));
     }
     int ranges = created.size() * parts.coordination().map().groups().size();
@@ -262,9 +297,9 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     return result;
   }
 
-  private OpenIndex opened(RepositoryJob job, OpenIndex created) {
+  private Schema opened(RepositoryJob job, OpenIndex created) {
     try {
-      return parts.restored().current(List.of(created)).getFirst();
+      return Schema.parse(restored.current(List.of(created.info())).getFirst().definition());
     } catch (ApiException deleted) {
       throw refusal(job, deleted.reason());
     }
@@ -280,10 +315,10 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     boolean activeOnly = request.params().flag("active_only", false);
     ObjectNode byName = Json.object();
     List<OpenIndex> selected =
-        parts.indexes().selectLatest(IndexExpression.of(request.params()).withUnrestored());
+        restored.indexes().selectLatest(IndexExpression.of(request.params()).withUnrestored());
     Collection<RepositoryJob> jobs = parts.jobs().all();
     // A job is listed before its indexes exist, and until they are open.
-    for (OpenIndex index : Lists.map(selected, parts.indexes()::reopen)) {
+    for (OpenIndex index : Lists.map(selected, restored.indexes()::reopen)) {
       if (!activeOnly || !index.isWhole()) {
         ObjectNode shard =
             byName.putObject(index.name()).putArray("shards").addObject().setAll(parse(SHARD));
@@ -295,8 +330,7 @@ record Restores(SnapshotParts parts, Repositories repositories) {
     return RestResponse.ok(byName);
   }
 
-  private void describe(
-      ObjectNode shard, RestoredIndexes.Note note, Collection<RepositoryJob> jobs) {
+  private void describe(ObjectNode shard, RestoreNote note, Collection<RepositoryJob> jobs) {
     Optional<RepositoryJob> job =
         jobs.stream().filter(each -> each.id().equals(note.job())).findAny();
     String failure = note.failure() == null && job.isEmpty() ? ABANDONED : note.failure();

@@ -1,6 +1,9 @@
 package io.evenkeel.rest.snapshot;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.backup.FoundedFolders;
+import io.evenkeel.backup.RepositoryJobs;
+import io.evenkeel.backup.SnapshotParts;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
@@ -10,6 +13,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
@@ -17,10 +21,7 @@ import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Threads;
 import io.evenkeel.schema.json.Glob;
-import io.evenkeel.snapshot.LayerReader;
 import io.evenkeel.snapshot.blob.Storage;
-import io.evenkeel.snapshot.work.Compactor;
-import io.evenkeel.snapshot.work.Work;
 import io.evenkeel.snapshot.work.Workshop;
 import java.time.InstantSource;
 import java.util.Collection;
@@ -29,7 +30,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -56,48 +56,37 @@ public record SnapshotApi(List<Route> routes, Supplier<Map<String, Long>> heldUp
 
   public static SnapshotApi start(Host host, Indexes indexes, Refresher refresher) {
     Coordination coordination = refresher.coordination();
-    var workshop = new Workshop(host.loop, host.calls, host.storage);
-    Executor threads = host.threads.pool("restore", SnapshotParts.BATCHES_PER_ROUTER);
-    workshop.offer(Work.Fold.class, threads, new Compactor());
-    workshop.offer(
-        Work.Load.class,
-        threads,
-        new RestoreWriter(coordination, indexes, refresher.documents(), new LayerReader()));
-    var jobs = new RepositoryJobs(coordination, host.calls);
+    var map = new CoordinatedMap(coordination);
+    var restored = new RestoredIndexes(indexes);
+    var globalState = new GlobalState(coordination, indexes);
+    var jobs = new RepositoryJobs(map, host.calls);
     var parts =
         new SnapshotParts(
-            coordination,
-            indexes,
-            refresher,
+            map,
+            restored,
+            globalState::bodies,
+            refresher.documents(),
+            refresher.searches(),
             host.calls,
             host.storage,
-            new FoundedFolders(coordination),
-            workshop,
+            new FoundedFolders(map),
+            new Workshop(host.loop, host.calls, host.storage),
             jobs,
             () ->
                 host.routers.get().stream()
                     .sorted(Comparator.comparing(Address::toString))
                     .toList(),
             host.time);
-    jobs.runWith(
-        Map.of(
-            RepositoryJob.Kind.SNAPSHOT,
-            turn -> new Taking(parts, turn, turn.job().repository()).run(),
-            RepositoryJob.Kind.RESTORE,
-            turn -> new Restoring(parts, turn).run(),
-            RepositoryJob.Kind.SEQUEL,
-            turn -> new Sequels(parts, turn).takeLate(),
-            RepositoryJob.Kind.LOG,
-            turn -> Shipping.run(parts, turn)),
-        host.loop);
-    var repositories = new Repositories(parts);
+    parts.start(host.threads, host.loop);
+    coordination.findLateLogsWith(jobs::lateLogs);
+    var repositories = new Repositories(parts, coordination);
     var lists = new SnapshotLists(parts, repositories);
     return new SnapshotApi(
         Stream.of(
                 repositories.routes(),
                 lists.routes(),
-                new Snapshots(parts, repositories).routes(),
-                new Restores(parts, repositories).routes())
+                new Snapshots(parts, repositories, indexes).routes(),
+                new Restores(parts, repositories, restored, globalState).routes())
             .flatMap(List::stream)
             .toList(),
         jobs::heldUp);

@@ -1,6 +1,8 @@
 package io.evenkeel.rest.snapshot;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.backup.RepositoryJob;
+import io.evenkeel.backup.SnapshotParts;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
@@ -128,7 +130,7 @@ record SnapshotLists(SnapshotParts parts, Repositories repositories) {
                 names,
                 name -> {
                   if (!lenient) {
-                    throw Snapshots.missing(repository, name);
+                    throw repository.missingSnapshot(name);
                   }
                 });
     return Lists.map(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.backup.Turn;
 import io.evenkeel.http.Json;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.Archive;

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.http.Errors;
+import io.evenkeel.backup.Branching;
+import io.evenkeel.backup.RepositoryJob;
+import io.evenkeel.backup.SnapshotParts;
+import io.evenkeel.backup.Turn;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
@@ -13,6 +16,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.IndexNames;
+import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.Archive;
@@ -30,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The endpoints that take and delete snapshots. */
-record Snapshots(SnapshotParts parts, Repositories repositories) {
+record Snapshots(SnapshotParts parts, Repositories repositories, Indexes indexes) {
   static final int BODY_BYTES = 64 << 10;
   static final String PATH = "/_snapshot/{repository}/{snapshot}";
 
@@ -44,26 +48,6 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
             .params("wait_for_completion")
             .body(BODY_BYTES),
         SnapshotApi.route("delete_snapshot", this::delete).on("DELETE", PATH));
-  }
-
-  static ApiException missing(Repository repository, String name) {
-    return new ApiException(
-        404, "snapshot_missing_exception", "[" + repository.name() + ":" + name + "] is missing");
-  }
-
-  /**
-   * Why a restore has failed. Another cluster may delete its snapshot at any time, and so may a
-   * request that looked for restores just before it began. What it then misses is not damage.
-   */
-  static String whyUnrestored(SnapshotParts parts, RepositoryJob job, RuntimeException failure) {
-    try {
-      if (parts.archive(job.repository()).find(job.snapshot()).isEmpty()) {
-        return new Damage(job.snapshot().name(), "has been deleted").reason();
-      }
-    } catch (ApiException e) {
-      LOG.debug("{} cannot be looked for", job.label(), e);
-    }
-    return Errors.explain(failure).reason();
   }
 
   private RestResponse create(RestRequest request) {
@@ -102,7 +86,7 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
     }
     parts.jobs().await(job, request.permit());
     Archive.Snapshot snapshot =
-        archive.find(job.snapshot()).orElseThrow(() -> missing(repository, name));
+        archive.find(job.snapshot()).orElseThrow(() -> repository.missingSnapshot(name));
     if (snapshot.problem() != null) {
       // A failure that the repository could not take is known only to the turn.
       String why = snapshot.end() == null ? ". " + turn.progress().trouble() : "";
@@ -127,21 +111,16 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
     }
     var which =
         IndexExpression.of(SnapshotApi.indices(body), options.flag("ignore_unavailable", false));
-    List<IndexId> indexes =
-        Lists.map(
-            parts.indexes().selectLatest(which.withUnreadable()),
-            index -> IndexId.of(index.info()));
+    List<IndexId> chosen =
+        Lists.map(indexes.selectLatest(which.withUnreadable()), index -> IndexId.of(index.info()));
     Map<IndexId, SnapshotId> newest = archive.newest();
     return new Archive.Start(
         parts.time().millis(),
-        indexes,
+        chosen,
         options.flag("include_global_state", true),
         metadata.toString(),
-        indexes.size() * parts.coordination().map().groups().size(),
-        indexes.stream()
-            .flatMap(index -> Stream.ofNullable(newest.get(index)))
-            .distinct()
-            .toList());
+        chosen.size() * parts.coordination().map().groups().size(),
+        chosen.stream().flatMap(index -> Stream.ofNullable(newest.get(index))).distinct().toList());
   }
 
   /** As in OpenSearch, this also stops a snapshot that is being taken. */
@@ -154,7 +133,7 @@ record Snapshots(SnapshotParts parts, Repositories repositories) {
             SnapshotId::name,
             request.params().names("snapshot"),
             name -> {
-              throw missing(repository, name);
+              throw repository.missingSnapshot(name);
             });
     List<RepositoryJob> users =
         parts.jobs().all().stream().filter(job -> doomed.contains(job.snapshot())).toList();

@@ -54,6 +54,11 @@ public record Repository(String name, String type, Map<String, String> settings)
     return value;
   }
 
+  public ApiException missingSnapshot(String snapshot) {
+    return new ApiException(
+        404, "snapshot_missing_exception", "[" + name + ":" + snapshot + "] is missing");
+  }
+
   public ApiException invalid(String why) {
     return new ApiException(400, Blobs.FAILURE, "[" + name + "] " + why);
   }

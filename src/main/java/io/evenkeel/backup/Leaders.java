@@ -1,7 +1,6 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.snapshot.HashRange;
@@ -37,7 +36,7 @@ final class Leaders {
 
   /** Returns each index's results in order of range, for parts that cover it exactly once. */
   static <R> Map<IndexId, List<R>> cover(
-      Collection<IndexId> indexes, Coordination coordination, Turn turn, Errand<R> errand) {
+      Collection<IndexId> indexes, RouterMap coordination, Turn turn, Errand<R> errand) {
     List<Part> left = indexes.stream().map(index -> new Part(index, HashRange.ALL)).toList();
     Map<Part, R> done = new ConcurrentHashMap<>();
     while (!left.isEmpty()) {

@@ -1,4 +1,4 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

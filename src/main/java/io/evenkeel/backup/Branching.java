@@ -1,4 +1,4 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.ApiException;
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * branch goes on only if the {@link Witnesses} know its newest file. Every method blocks, and
  * throws a 503 if too few of them answer.
  */
-record Branching(SnapshotParts parts, Archive archive) {
+public record Branching(SnapshotParts parts, Archive archive) {
   private static final Logger LOG = LoggerFactory.getLogger(Branching.class);
 
   /** A cluster that runs and has a log uses its repository well within this time. */
@@ -70,7 +70,7 @@ record Branching(SnapshotParts parts, Archive archive) {
   }
 
   /** The same, or the last one while the servers are out, for work that joins again at its end. */
-  Branch presume() {
+  public Branch presume() {
     try {
       return join();
     } catch (ApiException e) {

@@ -1,4 +1,4 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;

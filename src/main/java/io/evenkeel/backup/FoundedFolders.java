@@ -1,8 +1,6 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import io.evenkeel.http.Errors;
-import io.evenkeel.rest.Coordination;
-import io.evenkeel.rest.Registry;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.blob.Repository;
@@ -14,17 +12,17 @@ import org.slf4j.LoggerFactory;
  * The map's note of which registered folders have been made repositories. Each is founded once, so
  * that one which is empty later is known to have lost its mount.
  */
-final class FoundedFolders {
+public final class FoundedFolders {
   private static final Logger LOG = LoggerFactory.getLogger(FoundedFolders.class);
 
-  private final Coordination coordination;
-  private final Registry<Note> byLocation;
+  private final RouterMap coordination;
+  private final RouterMap.Entries<Note> byLocation;
 
   record Note(String repository) {}
 
-  FoundedFolders(Coordination coordination) {
+  public FoundedFolders(RouterMap coordination) {
     this.coordination = coordination;
-    byLocation = new Registry<>(coordination, "founded/", Note.class);
+    byLocation = coordination.entries("founded/", Note.class);
   }
 
   /** Founds a folder at its first use. If that fails, so does the use, and the next tries again. */
@@ -60,7 +58,9 @@ final class FoundedFolders {
   }
 
   /** Forgets the folders that no repository has any more. */
-  void forgetUnused(Registry<Repository> repositories, Permit permit) {
+  public void forgetUnused(Permit permit) {
+    RouterMap.Entries<Repository> repositories =
+        coordination.entries(Repository.KEYS, Repository.class);
     byLocation
         .latest()
         .forEach(

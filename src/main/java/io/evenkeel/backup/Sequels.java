@@ -1,11 +1,9 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import io.evenkeel.http.Errors;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Hold;
-import io.evenkeel.rest.Registry;
-import io.evenkeel.rest.index.OpenIndex;
-import io.evenkeel.rest.index.RestoredIndexes;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
@@ -56,12 +54,11 @@ record Sequels(SnapshotParts parts, Turn turn) {
    * Begins the logs of a restore's indexes, which are filled and not open yet. It leaves a job to
    * do that if its repository takes no writes, and in every other that may log the same names.
    */
-  void begin(List<OpenIndex> filled) {
+  void begin(List<IndexInfo> filled) {
     boolean atLevel = parts.coordination().map().featureLevel() >= LEVEL;
-    List<IndexId> all = Lists.map(filled, index -> IndexId.of(index.info()));
+    List<IndexId> all = Lists.map(filled, IndexId::of);
     boolean inPlace =
-        filled.stream()
-            .anyMatch(index -> RestoredIndexes.noteOf(index).index().equals(index.name()));
+        filled.stream().anyMatch(index -> RestoreNote.of(index).index().equals(index.name()));
     for (RepositoryJob log : parts.jobs().known(RepositoryJob.Kind.LOG)) {
       boolean atOnce = atLevel && log.repository().equals(turn.job().repository());
       if (atOnce ? !tryToTake(all) : inPlace) {
@@ -72,7 +69,7 @@ record Sequels(SnapshotParts parts, Turn turn) {
         if (atLevel) {
           turn.persistIn(() -> parts.jobs().start(late, turn, () -> {}));
         } else {
-          String key = log.repository().name() + "/" + OpenIndex.names(filled);
+          String key = log.repository().name() + "/" + Lists.map(filled, IndexInfo::name);
           turn.persistIn(() -> deferred().set(key, deferred().latest().get(key), late, turn));
         }
       }
@@ -93,8 +90,8 @@ record Sequels(SnapshotParts parts, Turn turn) {
     }
   }
 
-  private Registry<RepositoryJob> deferred() {
-    return new Registry<>(parts.coordination(), "deferred/", RepositoryJob.class);
+  private RouterMap.Entries<RepositoryJob> deferred() {
+    return parts.coordination().entries("deferred/", RepositoryJob.class);
   }
 
   private boolean tryToTake(List<IndexId> filled) {

@@ -1,12 +1,9 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Hold;
-import io.evenkeel.rest.index.OpenIndex;
-import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
@@ -42,7 +39,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a snapshot's indexes up to a later moment, from the repository's log. */
-record Moments(SnapshotParts parts, RepositoryJob job) {
+public record Moments(SnapshotParts parts, RepositoryJob job) {
   /** How long after a round was due a restore still waits for it. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -57,7 +54,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
    *     from then instead
    * @param liveMillis as in {@link Replay}, or 0 if none ran
    */
-  record Moment(
+  public record Moment(
       Manifest.Index index,
       @Nullable String sequel,
       int branch,
@@ -71,10 +68,10 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
    *
    * @param returns for {@code latest}, the branches that have begun since the snapshot
    */
-  record Found(List<Moment> moments, List<Branch> returns) {}
+  public record Found(List<Moment> moments, List<Branch> returns) {}
 
   /** Throws a 400 unless the log can bring them all to that time, which may be {@code latest}. */
-  Found find(List<Manifest.Index> indexes, @Nullable String until, Permit client) {
+  public Found find(List<Manifest.Index> indexes, @Nullable String until, Permit client) {
     List<Moment> asStored =
         Lists.map(
             indexes,
@@ -189,29 +186,6 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
             index ->
                 index.isOf(map)
                     && (!map.hasDeleted(index.number()) || Hold.isOn(index.number(), map)));
-  }
-
-  /** Says in a reply which moment a restore reaches, if that is later than its snapshot. */
-  static void name(List<OpenIndex> created, ObjectNode reply) {
-    long millis = created.isEmpty() ? 0 : RestoredIndexes.noteOf(created.getFirst()).untilMillis();
-    if (millis != 0) {
-      reply.put(
-          "until", millis == Long.MAX_VALUE ? "deletion" : Instant.ofEpochMilli(millis).toString());
-    }
-  }
-
-  /** Says in a reply which periods' writes the cluster gave up when it began those branches. */
-  static void nameGivenUp(List<Branch> returns, ObjectNode reply) {
-    var numbers = new HashSet<Integer>();
-    for (Branch branch : returns) {
-      if (numbers.add(branch.number())) {
-        ObjectNode period = reply.withArrayProperty("given_up").addObject();
-        if (branch.keptMillis() != 0) {
-          period.put("from", Instant.ofEpochMilli(branch.keptMillis()).toString());
-        }
-        period.put("until", Instant.ofEpochMilli(branch.givenUpMillis()).toString());
-      }
-    }
   }
 
   private static Replays replays(List<Heirs.Source> sources, Replay.Goal goal) {
@@ -446,7 +420,7 @@ record Moments(SnapshotParts parts, RepositoryJob job) {
   Archive.Snapshot snapshot(Archive archive) {
     return archive
         .find(job.snapshot())
-        .orElseThrow(() -> Snapshots.missing(job.repository(), job.snapshot().name()));
+        .orElseThrow(() -> job.repository().missingSnapshot(job.snapshot().name()));
   }
 
   /**

@@ -1,15 +1,11 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
-import io.evenkeel.rest.index.RestoredIndexes.Alias;
-import io.evenkeel.rest.index.RestoredIndexes.Note;
-import io.evenkeel.rest.index.RestoredIndexes.Origin;
-import io.evenkeel.rest.index.RestoredIndexes.Plan;
-import io.evenkeel.runtime.Lists;
+import io.evenkeel.backup.RestoreNote.Alias;
+import io.evenkeel.backup.RestoreNote.Origin;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.snapshot.Manifest;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +16,6 @@ import java.util.Set;
  * may have. Confined to one thread.
  */
 final class Sharers {
-  /** A router of an earlier level, which may take a restore over, needs them {@link #listedIn}. */
-  static final int LEVEL = 16;
-
   private record AtMoment(String alias, long deletedMillis) {}
 
   private final Map<String, List<String>> inSnapshot = new HashMap<>();
@@ -30,7 +23,7 @@ final class Sharers {
   private final Map<String, String> newNames = new HashMap<>();
 
   /** Takes the notes of all of one restore's indexes, by their new names. */
-  Sharers(Manifest manifest, Map<String, Note> notes) {
+  Sharers(Manifest manifest, Map<String, RestoreNote> notes) {
     for (Manifest.Index index : manifest.indexes()) {
       StrictJson.stored(index.definition())
           .path("aliases")
@@ -51,7 +44,7 @@ final class Sharers {
     holders.computeIfAbsent(key, _ -> new ArrayList<>()).add(name);
   }
 
-  Set<String> of(Note note, Alias alias) {
+  Set<String> of(RestoreNote note, Alias alias) {
     Origin origin = note.origin();
     if (origin == null) {
       return Set.copyOf(alias.sharers());
@@ -68,24 +61,5 @@ final class Sharers {
       }
     }
     return all;
-  }
-
-  /** The same plans with each alias's sharers listed, which may make them too long for the map. */
-  static List<Plan> listedIn(List<Plan> plans, Manifest manifest) {
-    var notes = new LinkedHashMap<String, Note>();
-    plans.forEach(plan -> notes.put(plan.name(), plan.note()));
-    var sharers = new Sharers(manifest, notes);
-    return Lists.map(
-        plans,
-        plan ->
-            new Plan(
-                plan.name(),
-                plan.definition(),
-                plan.note()
-                    .listing(
-                        alias ->
-                            sharers.of(plan.note(), alias).stream()
-                                .filter(other -> !other.equals(plan.name()))
-                                .toList())));
   }
 }

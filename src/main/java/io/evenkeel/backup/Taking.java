@@ -1,4 +1,4 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import static java.util.Objects.requireNonNull;
 
@@ -35,9 +35,6 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
   private static final Duration REPOSITORY_PATIENCE = Duration.ofSeconds(30);
 
   private static final Duration PATIENCE = Duration.ofMinutes(5);
-
-  /** A router of an earlier level ships no log if a manifest lacks one of its start's indexes. */
-  private static final int PARTIAL_LEVEL = 16;
 
   static boolean isHopeless(ApiException trouble, Duration waited) {
     return waited.compareTo(trouble.type().equals(Blobs.FAILURE) ? REPOSITORY_PATIENCE : PATIENCE)
@@ -99,12 +96,10 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
               .filter(index -> manifest.index(index).isEmpty())
               .map(IndexId::name)
               .toList();
-      if (!deleted.isEmpty()
-          && (manifest.indexes().isEmpty()
-              || parts.coordination().map().featureLevel() < PARTIAL_LEVEL)) {
+      if (!deleted.isEmpty() && manifest.indexes().isEmpty()) {
         throw ApiException.notFound("index [" + deleted.getFirst() + "] was deleted meanwhile");
       }
-      Map<String, String> bodies = start.globalState() ? new GlobalState(parts).bodies() : Map.of();
+      Map<String, String> bodies = start.globalState() ? parts.namedBodies().get() : Map.of();
       Archive.End end =
           turn.persist(
               () ->

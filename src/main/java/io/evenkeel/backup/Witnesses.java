@@ -1,11 +1,10 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.NotedFiles;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
@@ -31,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * written. So one who knows a branch's newest file proves that the cluster has its history. Every
  * method blocks, and throws a 503 if too few answer.
  */
-record Witnesses(Coordination coordination, Calls calls) {
+record Witnesses(RouterMap coordination, Calls calls) {
   private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);

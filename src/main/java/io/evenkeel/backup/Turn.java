@@ -1,7 +1,6 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import io.evenkeel.http.Errors;
-import io.evenkeel.rest.Registry;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Permit;
@@ -15,22 +14,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One router's turn at a job. As a permit, it ends when the job is cancelled or taken over. */
-final class Turn implements Permit {
+public final class Turn implements Permit {
   private static final Logger LOG = LoggerFactory.getLogger(Turn.class);
   private static final Duration PAUSE = Duration.ofMillis(500);
 
   /** How far a job has got, in units of its own, and what it last had to wait for, if anything. */
-  record Progress(long done, long total, String trouble) {
-    static final Progress UNKNOWN = new Progress(0, 0, "");
+  public record Progress(long done, long total, String trouble) {
+    public static final Progress UNKNOWN = new Progress(0, 0, "");
   }
 
-  private final Registry<RepositoryJob> registry;
+  private final RouterMap.Entries<RepositoryJob> registry;
   private volatile RepositoryJob job;
   private volatile Progress progress = Progress.UNKNOWN;
   private volatile long heldUpSinceNanos;
   private volatile BiPredicate<ApiException, Duration> hopeless = (_, _) -> false;
 
-  Turn(Registry<RepositoryJob> registry, RepositoryJob job) {
+  Turn(RouterMap.Entries<RepositoryJob> registry, RepositoryJob job) {
     this.registry = registry;
     this.job = job;
   }
@@ -81,7 +80,7 @@ final class Turn implements Permit {
     }
   }
 
-  Progress progress() {
+  public Progress progress() {
     return progress;
   }
 

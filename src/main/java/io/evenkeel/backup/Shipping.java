@@ -1,4 +1,4 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import static java.util.Objects.requireNonNull;
 
@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * The job that ships the log of every index which has a snapshot in a repository. It goes on
  * through any failure, until it is cancelled. If two routers run it, their rounds only overlap.
  */
-final class Shipping {
+public final class Shipping {
   private static final Logger LOG = LoggerFactory.getLogger(Shipping.class);
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration LONGEST_INTERVAL = Duration.ofMinutes(1);
@@ -192,7 +192,7 @@ final class Shipping {
   /**
    * The time between rounds, if the repository takes a log. Throws a 400 if it is out of bounds.
    */
-  static Optional<Duration> intervalOf(Repository repository) {
+  public static Optional<Duration> intervalOf(Repository repository) {
     var settings = new Params(repository.settings());
     if (!settings.has(Repository.LOG_INTERVAL)) {
       return Optional.empty();

@@ -1,7 +1,9 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
-import io.evenkeel.rest.Registry;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.evenkeel.http.Json;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.blob.Repository;
 import java.util.Optional;
@@ -14,7 +16,7 @@ import java.util.Optional;
  * @param turn new with each router that runs it
  * @param saved what the next router goes on from, as JSON, or empty
  */
-record RepositoryJob(
+public record RepositoryJob(
     Kind kind,
     String id,
     Repository repository,
@@ -22,7 +24,7 @@ record RepositoryJob(
     String router,
     String turn,
     String saved) {
-  enum Kind {
+  public enum Kind {
     SNAPSHOT,
     RESTORE,
     LOG,
@@ -30,7 +32,7 @@ record RepositoryJob(
     SEQUEL
   }
 
-  static RepositoryJob of(Kind kind, Repository repository, SnapshotId snapshot) {
+  public static RepositoryJob of(Kind kind, Repository repository, SnapshotId snapshot) {
     return new RepositoryJob(kind, SnapshotId.unique(), repository, snapshot, "", "", "");
   }
 
@@ -49,12 +51,13 @@ record RepositoryJob(
   }
 
   /** Whether it follows from the repository's settings, and ends with them. */
-  boolean isForLog() {
+  @JsonIgnore
+  public boolean isForLog() {
     return kind == Kind.LOG || kind == Kind.SEQUEL;
   }
 
   /** As OpenSearch's errors name a snapshot. */
-  String label() {
+  public String label() {
     return "[" + repository.name() + ":" + snapshot.name() + "]";
   }
 
@@ -68,10 +71,13 @@ record RepositoryJob(
   }
 
   RepositoryJob saving(Object state) {
-    return new RepositoryJob(kind, id, repository, snapshot, router, turn, Registry.text(state));
+    return new RepositoryJob(
+        kind, id, repository, snapshot, router, turn, Json.MAPPER.valueToTree(state).toString());
   }
 
   <T> Optional<T> saved(Class<T> type) {
-    return saved.isEmpty() ? Optional.empty() : Optional.of(Registry.parse(saved, type));
+    return saved.isEmpty()
+        ? Optional.empty()
+        : Optional.of(Json.MAPPER.convertValue(StrictJson.stored(saved), type));
   }
 }

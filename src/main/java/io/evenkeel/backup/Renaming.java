@@ -1,4 +1,4 @@
-package io.evenkeel.rest.index;
+package io.evenkeel.backup;
 
 import io.evenkeel.http.Params;
 import io.evenkeel.runtime.ApiException;

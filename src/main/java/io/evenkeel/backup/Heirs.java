@@ -1,9 +1,8 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
@@ -51,7 +50,7 @@ final class Heirs {
     Heir(Archive.Snapshot sequel, Branch branch, Manifest.Index index, @Nullable String note) {
       carried = note == null ? null : Stranded.Writes.valueOf(note);
       // One that was open before its sequel may have taken writes at any time since its creation.
-      boolean late = RestoredIndexes.isWhole(index.definition());
+      boolean late = RestoreNote.isWhole(index.definition());
       source =
           new Source(
               index,
@@ -69,7 +68,7 @@ final class Heirs {
       tookWrite |= part.stretches().stream().anyMatch(each -> !each.blocks().isEmpty());
       if (!deleted && part.throughMillis() > liveThroughMillis) {
         if (!Log.isForgotten(part.definition())) {
-          opened = opened || RestoredIndexes.isWhole(part.definition());
+          opened = opened || RestoreNote.isWhole(part.definition());
           closedThroughMillis = opened ? closedThroughMillis : part.throughMillis();
         }
         deleted = part.isLast();
@@ -201,7 +200,7 @@ final class Heirs {
                     .anyMatch(
                         live ->
                             IndexId.of(live).equals(heir.source.index.id())
-                                && RestoredIndexes.isWhole(live.definition())));
+                                && RestoreNote.isWhole(live.definition())));
   }
 
   boolean include(IndexId index) {

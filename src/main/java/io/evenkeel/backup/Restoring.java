@@ -1,10 +1,11 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.evenkeel.rest.index.OpenIndex;
-import io.evenkeel.rest.index.RestoredIndexes;
+import io.evenkeel.http.Errors;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.Batches;
@@ -23,12 +24,16 @@ import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The job that fills the indexes which a restore has created, through all the routers, and then
  * opens them together. It outwaits every failure but damage.
  */
-final class Restoring {
+public final class Restoring {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Restoring.class);
 
   private static final Duration SAVE_EVERY = Duration.ofSeconds(10);
 
@@ -40,8 +45,8 @@ final class Restoring {
 
   private final SnapshotParts parts;
   private final Turn turn;
-  private final RestoredIndexes restored;
-  private final List<OpenIndex> targets;
+  private final RestoreTargets restored;
+  private final List<IndexInfo> targets;
   private final Map<Integer, Long> doneAhead = new HashMap<>();
   private Cursor cursor;
   private long savedNanos = Platform.nanoTime();
@@ -74,7 +79,7 @@ final class Restoring {
         manifests.put(id, turn.persist(() -> parts.archive(job.repository()).manifest(id)));
       }
       allItems = targets.stream().mapToLong(target -> sourceOf(target, manifests).items()).sum();
-      for (OpenIndex target : targets) {
+      for (IndexInfo target : targets) {
         Manifest.Index source = sourceOf(target, manifests);
         if (target.id() >= cursor.indexId) {
           fill(target, source);
@@ -84,15 +89,15 @@ final class Restoring {
       turn.giveUpWhen(stopped.or(Taking::isHopeless));
       new Sequels(parts, turn).begin(targets);
       turn.giveUpWhen(stopped);
-      turn.persistIn(() -> refresh(OpenIndex.names(targets)));
+      turn.persistIn(() -> refresh(Lists.map(targets, IndexInfo::name)));
       var sharers =
           new Sharers(
               requireNonNull(manifests.get(job.snapshot())),
-              targets.stream().collect(Collectors.toMap(OpenIndex::name, RestoredIndexes::noteOf)));
+              targets.stream().collect(Collectors.toMap(IndexInfo::name, RestoreNote::of)));
       turn.persistIn(() -> restored.open(targets, sharers::of, turn));
       var _ = parts.coordination().spread();
     } catch (RuntimeException e) {
-      String reason = Snapshots.whyUnrestored(parts, job, e);
+      String reason = whyUnrestored(parts, job, e);
       turn.persistIn(() -> restored.fail(job.id(), reason, turn));
       throw e;
     } finally {
@@ -104,28 +109,43 @@ final class Restoring {
 
   /** A router that takes the job over may find that the first had not got that far. */
   private void requireAllCreated() {
-    if (targets.stream()
-        .anyMatch(target -> RestoredIndexes.noteOf(target).together() != targets.size())) {
+    if (targets.stream().anyMatch(target -> RestoreNote.of(target).together() != targets.size())) {
       throw ApiException.notFound(
           "another index of the same restore was deleted, or its router failed before creating it");
     }
   }
 
-  private SnapshotId snapshotOf(OpenIndex target) {
-    String sequel = RestoredIndexes.noteOf(target).sequel();
+  /**
+   * Why a restore has failed. Another cluster may delete its snapshot at any time, and so may a
+   * request that looked for restores just before it began. What it then misses is not damage.
+   */
+  public static String whyUnrestored(
+      SnapshotParts parts, RepositoryJob job, RuntimeException failure) {
+    try {
+      if (parts.archive(job.repository()).find(job.snapshot()).isEmpty()) {
+        return new Damage(job.snapshot().name(), "has been deleted").reason();
+      }
+    } catch (ApiException e) {
+      LOG.debug("{} cannot be looked for", job.label(), e);
+    }
+    return Errors.explain(failure).reason();
+  }
+
+  private SnapshotId snapshotOf(IndexInfo target) {
+    String sequel = RestoreNote.of(target).sequel();
     return sequel == null ? turn.job().snapshot() : new SnapshotId(SnapshotId.SCRATCH, sequel);
   }
 
-  private Manifest.Index sourceOf(OpenIndex target, Map<SnapshotId, Manifest> manifests) {
-    String name = RestoredIndexes.noteOf(target).index();
+  private Manifest.Index sourceOf(IndexInfo target, Map<SnapshotId, Manifest> manifests) {
+    String name = RestoreNote.of(target).index();
     return requireNonNull(manifests.get(snapshotOf(target))).indexes().stream()
         .filter(index -> index.id().name().equals(name))
         .findAny()
         .orElseThrow();
   }
 
-  private void fill(OpenIndex target, Manifest.Index stored) {
-    RestoredIndexes.Note note = RestoredIndexes.noteOf(target);
+  private void fill(IndexInfo target, Manifest.Index stored) {
+    RestoreNote note = RestoreNote.of(target);
     long untilMillis = note.untilMillis();
     var goal = new Replay.Goal(untilMillis, note.lastRound());
     Manifest.Index source =
@@ -152,7 +172,7 @@ final class Restoring {
     }
   }
 
-  private long load(OpenIndex target, Manifest.Index source, Batches.Batch batch, int number) {
+  private long load(IndexInfo target, Manifest.Index source, Batches.Batch batch, int number) {
     var _ = restored.current(targets); // Deleting any of them stops the restore.
     List<Work.Slice> slices =
         batch.ranges().stream()
@@ -182,10 +202,10 @@ final class Restoring {
   }
 
   private void refresh(List<String> names) {
-    List<String> missing = parts.refresher().documents().refreshAll(names).join();
+    List<String> missing = parts.documents().refreshAll(names).join();
     if (!missing.isEmpty()) {
       throw ApiException.unanswered(missing + " have yet to make the listings searchable");
     }
-    parts.refresher().searches().refreshStatistics().join();
+    parts.searches().refreshStatistics().join();
   }
 }

@@ -1,7 +1,6 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.rest.index.RestoredIndexes;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.GlobalLog;
@@ -36,7 +35,7 @@ final class Successors {
             live ->
                 live.name().equals(deleted.name())
                     && live.createdMillis() < millis
-                    && RestoredIndexes.isWhole(live.definition())
+                    && RestoreNote.isWhole(live.definition())
                     && deleted.isOf(map))
         .map(IndexId::of)
         .findAny()

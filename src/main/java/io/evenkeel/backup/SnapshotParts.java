@@ -1,28 +1,38 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
-import io.evenkeel.rest.Coordination;
-import io.evenkeel.rest.Refresher;
-import io.evenkeel.rest.index.Indexes;
-import io.evenkeel.rest.index.RestoredIndexes;
+import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Threads;
+import io.evenkeel.search.SearchService;
 import io.evenkeel.snapshot.Archive;
+import io.evenkeel.snapshot.LayerReader;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.blob.Blobs;
 import io.evenkeel.snapshot.blob.Repository;
 import io.evenkeel.snapshot.blob.Storage;
+import io.evenkeel.snapshot.work.Compactor;
 import io.evenkeel.snapshot.work.Work;
 import io.evenkeel.snapshot.work.Workshop;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
-/** What the endpoints and the jobs of one router share. */
-record SnapshotParts(
-    Coordination coordination,
-    Indexes indexes,
-    Refresher refresher,
+/**
+ * What the endpoints and the jobs of one router share.
+ *
+ * @param namedBodies the templates and pipelines, by their paths
+ */
+public record SnapshotParts(
+    RouterMap coordination,
+    RestoreTargets restored,
+    Supplier<Map<String, String>> namedBodies,
+    DocumentClient documents,
+    SearchService searches,
     Calls calls,
     Storage storage,
     FoundedFolders folders,
@@ -32,14 +42,35 @@ record SnapshotParts(
     InstantSource time) {
   static final int BATCHES_PER_ROUTER = 8;
 
-  Archive archive(Repository repository) {
+  /** Begins to run this router's jobs, and to do its share of the others'. */
+  public void start(Threads threads, Loop loop) {
+    Executor pool = threads.pool("restore", BATCHES_PER_ROUTER);
+    workshop.offer(Work.Fold.class, pool, new Compactor());
+    workshop.offer(
+        Work.Load.class,
+        pool,
+        new RestoreWriter(coordination, restored, documents, new LayerReader()));
+    jobs.runWith(
+        Map.of(
+            RepositoryJob.Kind.SNAPSHOT,
+            turn -> new Taking(this, turn, turn.job().repository()).run(),
+            RepositoryJob.Kind.RESTORE,
+            turn -> new Restoring(this, turn).run(),
+            RepositoryJob.Kind.SEQUEL,
+            turn -> new Sequels(this, turn).takeLate(),
+            RepositoryJob.Kind.LOG,
+            turn -> Shipping.run(this, turn)),
+        loop);
+  }
+
+  public Archive archive(Repository repository) {
     Blobs blobs = storage.open(repository);
     folders.beforeUse(repository, blobs);
     return new Archive(blobs);
   }
 
   /** The snapshots in a repository. Throws if that has lost its mount. */
-  List<SnapshotId> snapshotsIn(Repository repository) {
+  public List<SnapshotId> snapshotsIn(Repository repository) {
     Archive archive = archive(repository);
     return folders.awaitsWriter(repository, archive.blobs()) ? List.of() : archive.ids();
   }
@@ -63,9 +94,5 @@ record SnapshotParts(
           return workshop.ask(
               all.get(Math.floorMod(next.getAndIncrement(), all.size())), work, result, turn);
         });
-  }
-
-  RestoredIndexes restored() {
-    return new RestoredIndexes(indexes);
   }
 }

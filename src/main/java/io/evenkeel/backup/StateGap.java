@@ -1,4 +1,4 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import static java.util.Objects.requireNonNull;
 

@@ -1,4 +1,4 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -6,8 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.http.Errors;
 import io.evenkeel.map.Hold;
-import io.evenkeel.rest.Coordination;
-import io.evenkeel.rest.Registry;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -37,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * Runs this router's jobs, and takes over those of a router that has stopped answering. That one
  * may only be paused, so every job must be safe to run twice at once.
  */
-final class RepositoryJobs {
+public final class RepositoryJobs {
   private static final Logger LOG = LoggerFactory.getLogger(RepositoryJobs.class);
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final int FIRST_PATIENCE = 3;
@@ -47,10 +45,10 @@ final class RepositoryJobs {
   /** With no progress, the router does not run that turn. */
   record Report(Turn.@Nullable Progress progress) {}
 
-  private final Coordination coordination;
+  private final RouterMap coordination;
   private final Calls calls;
-  private final Registry<RepositoryJob> registry;
-  private final Registry<Repository> repositories;
+  private final RouterMap.Entries<RepositoryJob> registry;
+  private final RouterMap.Entries<Repository> repositories;
   private final Executor threads = Platform.threads(Thread::startVirtualThread);
   private final Map<RepositoryJob.Kind, Consumer<Turn>> runners = new ConcurrentHashMap<>();
   private final Map<String, Turn> turns = new ConcurrentHashMap<>();
@@ -70,11 +68,11 @@ final class RepositoryJobs {
    */
   private final Map<String, Integer> patience = new ConcurrentHashMap<>();
 
-  RepositoryJobs(Coordination coordination, Calls calls) {
+  public RepositoryJobs(RouterMap coordination, Calls calls) {
     this.coordination = coordination;
     this.calls = calls;
-    registry = new Registry<>(coordination, "job/", RepositoryJob.class);
-    repositories = Repositories.registryIn(coordination);
+    registry = coordination.entries("job/", RepositoryJob.class);
+    repositories = coordination.entries(Repository.KEYS, Repository.class);
     calls.serve(
         AskProgress.class,
         Runnable::run,
@@ -87,12 +85,11 @@ final class RepositoryJobs {
   /** Says how to run each kind of job, and begins to watch the others' jobs. */
   void runWith(Map<RepositoryJob.Kind, Consumer<Turn>> byKind, Loop loop) {
     runners.putAll(byKind);
-    coordination.findLateLogsWith(() -> lateLogs.values().stream().sorted().toList());
     loop.every(PERIOD, this::check);
   }
 
   /** The jobs in a repository, as of now. */
-  List<RepositoryJob> in(String repository) {
+  public List<RepositoryJob> in(String repository) {
     return all().stream().filter(job -> job.repository().name().equals(repository)).toList();
   }
 
@@ -108,7 +105,7 @@ final class RepositoryJobs {
     return registry.known().values().stream().filter(job -> job.kind() == kind).toList();
   }
 
-  Collection<RepositoryJob> all() {
+  public Collection<RepositoryJob> all() {
     return registry.latest().values();
   }
 
@@ -116,7 +113,7 @@ final class RepositoryJobs {
    * Lists the job, prepares it on this thread and runs it on another. Returns null if one with its
    * key is listed already. If preparing fails, the job is dropped.
    */
-  @Nullable Turn start(RepositoryJob job, Permit client, Runnable prepare) {
+  public @Nullable Turn start(RepositoryJob job, Permit client, Runnable prepare) {
     return take(null, job, client, prepare);
   }
 
@@ -162,7 +159,7 @@ final class RepositoryJobs {
    * Starts, replaces or stops a repository's log, as its settings say. A job is replaced in one
    * step, since servers keep writes for the log only while one is listed.
    */
-  void matchLog(String name, Permit client) {
+  public void matchLog(String name, Permit client) {
     while (!logMatches(name)) {
       client.require();
       RepositoryJob listed = registry.latest().get(RepositoryJob.logKey(name));
@@ -235,7 +232,7 @@ final class RepositoryJobs {
   }
 
   /** Its router stops when it learns of this. */
-  void cancel(RepositoryJob job, Permit client) {
+  public void cancel(RepositoryJob job, Permit client) {
     for (RepositoryJob listed; (listed = listed(job)) != null; ) {
       client.require();
       var _ = registry.set(job.key(), listed, null, client);
@@ -243,7 +240,7 @@ final class RepositoryJobs {
   }
 
   /** Returns when the job is over, whoever runs it by then. Throws if the client hangs up. */
-  void await(RepositoryJob job, Permit client) {
+  public void await(RepositoryJob job, Permit client) {
     while (listed(job) != null) {
       client.require();
       coordination.await(_ -> listed(job) == null, PERIOD);
@@ -255,7 +252,12 @@ final class RepositoryJobs {
     return listed != null && listed.id().equals(job.id()) ? listed : null;
   }
 
-  Map<String, Long> heldUp() {
+  /** What health is to say of the logs that are held up. It does not block. */
+  public List<String> lateLogs() {
+    return lateLogs.values().stream().sorted().toList();
+  }
+
+  public Map<String, Long> heldUp() {
     return Stream.of(RepositoryJob.Kind.values())
         .collect(
             Collectors.toMap(
@@ -268,7 +270,7 @@ final class RepositoryJobs {
                         .count()));
   }
 
-  Turn.Progress progress(RepositoryJob job) {
+  public Turn.Progress progress(RepositoryJob job) {
     return requireNonNullElse(
         ask(job).join().progress,
         new Turn.Progress(0, 0, "its router does not answer, and another will take over"));

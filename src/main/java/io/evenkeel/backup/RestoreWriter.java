@@ -1,12 +1,10 @@
-package io.evenkeel.rest.snapshot;
+package io.evenkeel.backup;
 
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
-import io.evenkeel.rest.Coordination;
-import io.evenkeel.rest.index.Indexes;
-import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
@@ -30,7 +28,7 @@ import java.util.List;
  * version, and each write needs the newest one.
  */
 record RestoreWriter(
-    Coordination coordination, Indexes indexes, DocumentClient documents, LayerReader reader)
+    RouterMap coordination, RestoreTargets targets, DocumentClient documents, LayerReader reader)
     implements Workshop.Worker<Work.Load> {
   /** Analysis can make a hundred times a listing's size. */
   private static final long WRITE_BYTES = 8 << 20;
@@ -47,15 +45,16 @@ record RestoreWriter(
     if (coordination.map().version() < load.indexId()) {
       throw ApiException.unanswered("it has not heard of the index yet");
     }
-    OpenIndex index = indexes.withId("being restored", load.indexId());
-    if (index.isWhole()) {
+    IndexInfo index = targets.withId(load.indexId());
+    if (RestoreNote.isWhole(index.definition())) {
       throw ApiException.badRequest("[" + index.name() + "] is restored already");
     }
+    Schema schema = Schema.parse(index.definition());
     List<Item> items = read(load.slices(), reader, blobs);
     for (Iterator<Item> rest = items.iterator(); rest.hasNext(); ) {
       var ops = new ArrayList<WriteOp>();
       for (long bytes = 0; bytes < WRITE_BYTES && rest.hasNext(); bytes += ops.getLast().bytes()) {
-        ops.add(op(index, rest.next()));
+        ops.add(op(index, schema, rest.next()));
       }
       write(ops, permit, TRIES);
     }
@@ -99,8 +98,8 @@ record RestoreWriter(
     }
   }
 
-  private static WriteOp op(OpenIndex index, Item item) {
-    int mappingVersion = index.info().mappingVersion();
+  private static WriteOp op(IndexInfo index, Schema schema, Item item) {
+    int mappingVersion = index.mappingVersion();
     Condition condition =
         item.external()
             ? new Condition.External(item.version(), true)
@@ -109,7 +108,7 @@ record RestoreWriter(
     if (source == null) {
       return WriteOp.delete(index.id(), mappingVersion, item.id(), condition);
     }
-    Schema.Checked checked = check(index.schema(), source);
+    Schema.Checked checked = check(schema, source);
     return new WriteOp(
         WriteOp.Kind.INDEX,
         index.id(),
