@@ -7,6 +7,7 @@ import io.evenkeel.query.result.AnswerWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Some shares as of one map version and one moment, which later writes do not change. Several
@@ -45,20 +46,21 @@ public final class View implements AutoCloseable {
    *     is damaged
    */
   public void search(Plan plan, AnswerWriter answer) {
-    read(() -> Kernel.search(scope.segments(), plan, answer));
+    read(segments -> Kernel.search(segments, plan, answer));
   }
 
   /** As {@link Kernel#expect}. It fails as a search does. */
   public void expect(List<Plan> plans) {
-    read(() -> Kernel.expect(scope.segments(), plans));
+    read(segments -> Kernel.expect(segments, plans));
   }
 
-  private void read(Runnable reading) {
+  /** Reads its segments, which must not escape. It fails as a search does. */
+  public void read(Consumer<List<ShownSegment>> reading) {
     if (closed) {
       throw new IllegalStateException("the view is closed");
     }
     try {
-      reading.run();
+      reading.accept(scope.segments());
     } catch (InternalError | IndexOutOfBoundsException e) {
       // The first is how Java reports a mapped page that the disk cannot give.
       onSuspectedDamage.run();

@@ -19,6 +19,19 @@ public record Checkpoint(int founded, long[] nextSeqNos) {
 
   /** Whether a write to the id with that hash came before the point. */
   public boolean covers(long idHash, long seqNo) {
-    return seqNo < nextSeqNos[new Ranges(founded, nextSeqNos.length).groupOf(idHash)];
+    return seqNo < nextOfHash(idHash);
+  }
+
+  public long nextOfHash(long idHash) {
+    return nextSeqNos[ranges().groupOf(idHash)];
+  }
+
+  /** That of the group, or of the one that it has been split from since. */
+  public long nextOfGroup(int group) {
+    return nextSeqNos[ranges().ancestorOf(group)];
+  }
+
+  public Ranges ranges() {
+    return new Ranges(founded, nextSeqNos.length);
   }
 }

@@ -149,6 +149,21 @@ public record SearchRequest(
         basis);
   }
 
+  public SearchRequest withPlan(Plan other) {
+    return new SearchRequest(
+        other,
+        from,
+        size,
+        source,
+        shown,
+        sortFields,
+        highlighter,
+        aggregations,
+        timeout,
+        extras,
+        basis);
+  }
+
   /** The same search, showing the hits before its page too. */
   public SearchRequest fromTheTop() {
     return new SearchRequest(

@@ -13,6 +13,7 @@ public enum HeapShare {
   LARGE_PLANS(8),
   KEYWORD_NOTES(16),
   ARRIVING_MESSAGES(3),
+  PINNED_PLACES(10),
 
   // These yield, down to one byte in the last figure.
   DELTAS(5, Integer.MAX_VALUE, 16),

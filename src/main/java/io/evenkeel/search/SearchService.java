@@ -11,6 +11,7 @@ import io.evenkeel.index.Edition;
 import io.evenkeel.map.Checkpoint;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.pinned.Views;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.TermStatistics;
@@ -64,6 +65,7 @@ public final class SearchService {
   private final StatisticsClients statistics;
   private final CursorWeights pins;
   private final AbsenceWatch absences;
+  private final Views views;
 
   /**
    * Each lane has a loop of its own, so that merging a large page holds up no cheap search.
@@ -91,6 +93,11 @@ public final class SearchService {
     statistics = new StatisticsClients(costlyLoop, calls, maps, topology::allRouters, unpacking);
     pins = new CursorWeights(statistics);
     absences = new AbsenceWatch(costlyLoop, maps);
+    views = new Views(costlyLoop, calls, maps, this::checkpoint);
+  }
+
+  public Views views() {
+    return views;
   }
 
   /** See {@link DocumentClient#checkpoint}. */

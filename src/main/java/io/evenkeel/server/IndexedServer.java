@@ -3,6 +3,7 @@ package io.evenkeel.server;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.index.ServerIndexes;
 import io.evenkeel.map.Replica;
+import io.evenkeel.pinned.PinnedSearch;
 import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.redefine.Redefiner;
 import io.evenkeel.replication.server.Replication;
@@ -39,6 +40,9 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
     var index =
         ServerIndexes.start(
             host.indexFolder(), self.server(), host.store(), host.maps(), host.headroom());
+    var pinned =
+        PinnedSearch.start(
+            self.server(), host.threads().loop("views"), host.calls(), host.maps(), host.store());
     var wiring =
         new ServerWiring(
             cluster,
@@ -47,7 +51,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             new ServerWiring.Index(
                 index,
                 index,
-                new ServedShares(index),
+                new ServedShares(index, pinned),
                 index::readHeld,
                 index::readServed,
                 index::position));

@@ -5,6 +5,8 @@ import io.evenkeel.index.ServerIndexes;
 import io.evenkeel.index.Share;
 import io.evenkeel.index.View;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.pinned.PinnedSearch;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
 import java.util.List;
@@ -12,8 +14,10 @@ import java.util.List;
 /** A server's indexes as the fan-out sees them. */
 final class ServedShares implements ShareIndex {
   private final ServerIndexes index;
+  private final PinnedSearch pinned;
 
-  private record Opened(View view) implements Snapshot {
+  private record Opened(View view, PinnedSearch pinned, long indexId, ClusterMap asOf)
+      implements Snapshot {
     @Override
     public List<Integer> refused() {
       return view.refused();
@@ -26,7 +30,11 @@ final class ServedShares implements ShareIndex {
 
     @Override
     public void search(Plan plan, AnswerWriter answer) {
-      view.search(plan, answer);
+      if (plan.postFilter() instanceof Node.Pinned) {
+        view.read(segments -> pinned.search(segments, indexId, asOf, plan, answer));
+      } else {
+        view.search(plan, answer);
+      }
     }
 
     @Override
@@ -35,13 +43,14 @@ final class ServedShares implements ShareIndex {
     }
   }
 
-  ServedShares(ServerIndexes index) {
+  ServedShares(ServerIndexes index, PinnedSearch pinned) {
+    this.pinned = pinned;
     this.index = index;
   }
 
   @Override
   public Snapshot open(long indexId, ClusterMap asOf, List<Share> shares) {
-    return new Opened(index.open(indexId, asOf, shares));
+    return new Opened(index.open(indexId, asOf, shares), pinned, indexId, asOf);
   }
 
   @Override

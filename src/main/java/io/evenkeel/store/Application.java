@@ -50,6 +50,7 @@ final class Application {
       add(entries.get(i));
     }
     steps.add(RecordStore.put(Keys.of(slot, Keys.STATE), RecordStore.STATE.encode(state())));
+    store.pinned.applying(slot, marks);
     return steps;
   }
 
@@ -116,8 +117,9 @@ final class Application {
       GroupState.count(shares, before, -1);
       if (before.isOwnedTombstone()) {
         steps.add(RecordStore.delete(Keys.tombstone(slot, before)));
-      } else if (!before.deleted() && edit instanceof Edit.Write) {
+      } else if (!before.deleted() && edit instanceof Edit.Write write) {
         store.replaced.keep(before);
+        store.pinned.replacing(slot, before, write.listing().seqNo(), steps);
       }
     }
     // A tombstone has no source to spare the writing of.

@@ -45,6 +45,8 @@ public final class GroupSplit {
   /** For each kind of row that is not all copied, the key to go on from. */
   private final ArrayDeque<byte[]> unread = new ArrayDeque<>();
 
+  private final Set<Pin> pinsAtFirst;
+
   /** Begins to split a copy of that depth. */
   public GroupSplit(RecordStore store, Ranges ranges, int group, int depth) {
     this.store = store;
@@ -55,6 +57,8 @@ public final class GroupSplit {
     childSlot = Keys.besides(store.slot(child));
     unread.add(Keys.of(slot, Keys.LISTING, 0));
     SPARE_KINDS.forEach(kind -> unread.add(Keys.of(slot, kind, 0)));
+    unread.add(Keys.of(slot, Keys.PINNED, 0));
+    pinsAtFirst = Set.copyOf(store.pinned.stored(slot));
     abandon();
   }
 
@@ -151,6 +155,16 @@ public final class GroupSplit {
         }
       }
       left -= copy(key, steps);
+      copyPinnedVersions(id, steps);
+    }
+  }
+
+  private void copyPinnedVersions(ListingId id, List<Disk.Step> steps) {
+    byte[] all = Keys.of(slot, Keys.PINNED, id.indexId(), Hashes.of(id.id()));
+    try (Disk.Cursor cursor = store.cursor(all, Keys.followedBy(all, -1))) {
+      for (Disk.Row row; (row = cursor.next()) != null; ) {
+        steps.add(copyOf(row));
+      }
     }
   }
 
@@ -181,6 +195,11 @@ public final class GroupSplit {
     }
     // A router may ask either half what became of a part.
     forEachRow(slot, Keys.RECEIPT, Keys.RECEIPT, row -> steps.add(copyOf(row)));
+    for (Pin pin : store.pinned.stored(slot)) {
+      // The scan may have passed what was fetched since it began.
+      boolean fetched = pin.fetched() && pinsAtFirst.contains(pin);
+      steps.add(PinnedVersions.rowOf(childSlot, pin.withFetched(fetched)));
+    }
     if (new Spares(store.disk(), slot).isOutdated()) {
       steps.add(new Spares(store.disk(), childSlot).markOutdated(whole.marks()));
     }
@@ -225,7 +244,7 @@ public final class GroupSplit {
   }
 
   private void removeUpperHalf(List<Disk.Step> steps) {
-    var kinds = new ArrayList<>(List.of(Keys.LISTING));
+    var kinds = new ArrayList<>(List.of(Keys.LISTING, Keys.PINNED));
     kinds.addAll(store.flaw(slot) == Flaw.NONE ? List.of() : SPARE_KINDS);
     for (long indexId : indexIds) {
       for (byte kind : kinds) {

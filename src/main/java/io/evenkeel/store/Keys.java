@@ -21,6 +21,8 @@ public final class Keys {
   public static final byte SPARE = 7;
   public static final byte HOLES = 8;
   public static final byte UNCONFIRMED = 9;
+  static final byte PIN = 10;
+  static final byte PINNED = 11;
 
   private static final int SECOND_SLOT = 1 << 30;
 

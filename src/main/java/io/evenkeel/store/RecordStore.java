@@ -50,6 +50,8 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   public final ReplacedVersions replaced =
       new ReplacedVersions(HeapShare.REPLACED_VERSIONS.mostBytes());
 
+  public final PinnedVersions pinned = new PinnedVersions(this);
+
   /** Takes over the disk. It refuses one of another format or another cluster. */
   public RecordStore(Disk disk, String clusterId) {
     this.disk = disk;
@@ -234,13 +236,19 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   /** Sends the readers of the slot's group there. */
   void use(int slot) {
+    pinned.load(slot);
     slots.put(Keys.groupIn(slot), slot);
   }
 
   /** Deletes everything of a group. */
   public void drop(int group, Runnable whenGone) {
-    disk.write(
-        Stream.of(group, Keys.besides(group)).flatMap(slot -> wipe(slot).stream()).toList(),
+    List<Integer> both = List.of(group, Keys.besides(group));
+    disk.submit(
+        () -> {
+          both.forEach(pinned::forget);
+          return both.stream().flatMap(slot -> wipe(slot).stream()).toList();
+        },
+        false,
         whenGone);
   }
 
@@ -307,6 +315,11 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   public StoreFigures figures() {
     return disk.figures();
+  }
+
+  /** Whether the disk has failed a write, or could fail any for lack of room. */
+  public boolean takesNoWrites() {
+    return disk.failure().isDone() || disk.space() == DiskSpace.Level.EXHAUSTED;
   }
 
   public boolean takesCopies() {

@@ -40,6 +40,17 @@ public record ShownSegment(Segment segment, Slots slots, IntUnaryOperator owners
     return new ShownSegment(later, same, owners);
   }
 
+  /** The same with only those of its slots. */
+  public ShownSegment with(Slots some) {
+    return new ShownSegment(segment, some, owners);
+  }
+
+  public ShownSegment without(Slots some) {
+    var rest = new Slots(segment.size());
+    rest.setAndNot(slots, some);
+    return with(rest);
+  }
+
   public int owner(int slot) {
     return owners.applyAsInt(segment.role(slot));
   }

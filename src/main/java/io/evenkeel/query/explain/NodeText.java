@@ -86,6 +86,7 @@ public final class NodeText {
       case Node.Blend n -> "(" + of(n.query()) + ") rescored by (" + of(n.other()) + ")";
       case Node.Before n -> (n.unedited() ? "written" : "created") + " before the scroll";
       case Node.PastCursor n -> of(n.filter());
+      case Node.Pinned n -> of(n.filter());
       case Node.Smallest n -> "min(" + n.field() + "):" + n.text();
     };
   }

@@ -200,6 +200,16 @@ public sealed interface Node {
   @Since(Checkpoint.LEVEL)
   record PastCursor(Node filter) implements Node {}
 
+  /**
+   * As a plan's whole post filter, it leaves only the listings that also matched in a view, and
+   * gives each the score and sort values that it had there.
+   *
+   * @param search a hash of all else in the plan that decides its matches and their order
+   * @param filter the plan's own post filter
+   */
+  @Since(PinnedView.LEVEL)
+  record Pinned(PinnedView view, long search, Node filter) implements Node {}
+
   /** Those with these ids, each with its own score. */
   record Listed(Map<String, Float> scores) implements Node {}
 

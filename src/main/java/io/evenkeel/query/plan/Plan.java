@@ -36,6 +36,14 @@ public record Plan(
     return new Plan(query, postFilter, sort, after, count, scored, aggs);
   }
 
+  public Plan withPostFilter(@Nullable Node filter) {
+    return new Plan(query, filter, sort, after, topN, scored, aggs);
+  }
+
+  public Plan withoutAggs() {
+    return new Plan(query, postFilter, sort, after, topN, scored, List.of());
+  }
+
   public Plan withAfter(List<SortValue> cursor) {
     return new Plan(query, postFilter, sort, cursor, topN, scored, aggs);
   }

@@ -95,9 +95,14 @@ record ScrollIds(KeptNotes notes) {
     return part;
   }
 
+  /** The part of an id that has at least its {@link ScrollId#place}. */
+  static ScrollId place(String text) {
+    return ScrollId.decode(text.substring(text.indexOf('.') + 1));
+  }
+
   ScrollId read(String text) {
     int dot = text.indexOf('.');
-    ScrollId given = ScrollId.decode(text.substring(dot + 1));
+    ScrollId given = place(text);
     if (dot < 0) {
       return given;
     }

@@ -13,15 +13,18 @@ import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.Checkpoint;
+import io.evenkeel.pinned.Views;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.parse.Circumstances.Purpose;
 import io.evenkeel.query.parse.SortField;
+import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
@@ -36,34 +39,36 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scrolls, as {@code search_after} with the search, its terms' weights and the cursor packed into
- * the id. They are no snapshot, which would show deleted listings. Ties are in order of id, which
- * does not follow the groups. Every method blocks.
+ * Scrolls, as {@code search_after} in a {@link PinnedView}, with the search, its terms' weights and
+ * the cursor packed into the id. Ties are in order of id, which does not follow the groups. Every
+ * method blocks.
  */
 public record Scrolls(Searcher searcher) {
   private static final String PATH = "/_search/scroll";
 
   public List<Route> routes() {
+    var repeats = new RepeatedPages();
     return List.of(
-        Route.blocking("scroll", Role.READ, this::next)
+        Route.blocking("scroll", Role.READ, request -> next(request, repeats))
             .on("GET POST", PATH, PATH + "/{scroll_id}")
             .params("scroll", "scroll_id")
             .params(SearchResponse.Style.PARAMETERS)
             .body(ScrollId.MAX_BYTES),
-        Route.blocking("clear_scroll", Role.READ, Scrolls::clear)
+        Route.blocking("clear_scroll", Role.READ, this::clear)
             .on("DELETE", PATH, PATH + "/{scroll_id}")
             .params("scroll_id")
-            // Some clients send the id of every page, and there is nothing to free.
-            .body(ScrollId.MAX_BYTES, "{\"scroll_id\":\"_all\"}"));
+            // Some clients send the id of every page, and such a scroll is left to expire.
+            .body(ScrollId.MAX_BYTES, "{\"scroll_id\":\"_none\"}"));
   }
 
   /** Answers a {@code _search} that has the {@code scroll} parameter. */
   RestResponse first(RestRequest request) {
     Params params = request.params();
-    params.duration("scroll", Duration.ZERO); // Nothing is held, so nothing expires.
+    Duration keepAlive = keepAlive(params);
     if (Searcher.onlyServers(params, searcher.coordination().map()) != null) {
       throw ApiException.badRequest(
           "[_only_nodes] is not supported in a scroll, since listings move");
@@ -118,14 +123,46 @@ public record Scrolls(Searcher searcher) {
             sort.size(),
             0,
             null);
-    Checkpoint start =
-        searcher.coordination().map().featureLevel() >= Checkpoint.LEVEL
-            ? searcher.service().checkpoint(index.info()).join()
-            : null;
-    var cursor =
-        new ScrollCursor(matches, id.statistics(), ids(), ScrollCursor.origin(ids(), start));
+    ScrollCursor cursor = cursor(request, matches, id, origin(request, index, keepAlive), null);
     SearchResult page = cursor.first();
     return answer(request, id.next(page.merged().total(), cursor.place()), page);
+  }
+
+  private static Duration keepAlive(Params params) {
+    Duration asked = params.duration("scroll", Duration.ZERO);
+    if (asked.compareTo(Views.LONGEST_KEEP_ALIVE) > 0) {
+      throw ApiException.badRequest(
+          "Keep alive for request (%s) is too large. It must be at most (1d), and counts from each page"
+              .formatted(params.get("scroll", "")));
+    }
+    return asked;
+  }
+
+  private ObjectNode origin(RestRequest request, OpenIndex index, Duration keepAlive) {
+    int level = searcher.coordination().map().featureLevel();
+    if (level >= PinnedView.LEVEL) {
+      return PinnedCursor.origin(
+          ids(), views().open(index.info(), keepAlive.toMillis(), request.permit()));
+    }
+    return UnpinnedCursor.origin(
+        ids(),
+        level >= Checkpoint.LEVEL ? searcher.service().checkpoint(index.info()).join() : null);
+  }
+
+  /** A scroll goes on as it began, whatever the feature level has risen to. */
+  private ScrollCursor cursor(
+      RestRequest request,
+      MatchPages matches,
+      ScrollId id,
+      ObjectNode place,
+      @Nullable Duration keepAlive) {
+    return PinnedCursor.viewOf(place).isPresent()
+        ? new PinnedCursor(matches, id.statistics(), ids(), place, keepAlive, request.permit())
+        : new UnpinnedCursor(matches, id.statistics(), ids(), place);
+  }
+
+  private Views views() {
+    return searcher.service().views();
   }
 
   /** The same matches. Suggesters match nothing if they have neither a query nor facets. */
@@ -190,12 +227,12 @@ public record Scrolls(Searcher searcher) {
     }
   }
 
-  private RestResponse next(RestRequest request) {
+  private RestResponse next(RestRequest request, RepeatedPages repeats) {
     ObjectNode body = request.json();
     Invalid.refuseUnknownFields("[scroll]", body, Set.of("scroll", "scroll_id"));
     var values = new HashMap<>(request.params().values());
     values.putAll(Json.scalars(body).values());
-    new Params(values).duration("scroll", Duration.ZERO);
+    Duration keepAlive = values.containsKey("scroll") ? keepAlive(new Params(values)) : null;
     String text = values.get("scroll_id");
     if (text == null) {
       throw Invalid.request("scrollId is missing");
@@ -213,8 +250,7 @@ public record Scrolls(Searcher searcher) {
             id.aliases(),
             id.expansions());
     SearchEndpoints.reserved(request, matches.check());
-    ObjectNode place = id.after() == null ? Json.object() : parse(id.after());
-    var cursor = new ScrollCursor(matches, id.statistics(), ids(), place);
+    ScrollCursor cursor = cursor(request, matches, id, placeOf(id), keepAlive);
     SearchResult page = cursor.next();
     // Under another edition or other synonyms, listings have other scores and sort values, so the
     // cursor would skip or repeat some.
@@ -229,7 +265,14 @@ public record Scrolls(Searcher searcher) {
         && matches.meaningIn(index) != id.meaning()) {
       throw ended(id, "given a field or an analyzer that changes what the search means");
     }
+    if (!page.page().isEmpty() && request.permit().state() != Permit.State.ENDED) {
+      repeats.count(text);
+    }
     return answer(request, id.next(id.total(), cursor.place()), page);
+  }
+
+  private static ObjectNode placeOf(ScrollId id) {
+    return id.after() == null ? Json.object() : parse(id.after());
   }
 
   private OpenIndex indexOf(ScrollId id) {
@@ -264,8 +307,7 @@ public record Scrolls(Searcher searcher) {
         });
   }
 
-  /** There is nothing to free, but clients expect to be told so. */
-  private static RestResponse clear(RestRequest request) {
+  private RestResponse clear(RestRequest request) {
     ObjectNode body = request.json();
     Invalid.refuseUnknownFields("[clear_scroll]", body, Set.of("scroll_id"));
     JsonNode given = body.path("scroll_id");
@@ -276,7 +318,22 @@ public record Scrolls(Searcher searcher) {
     if (ids.isEmpty()) {
       throw Invalid.request("no scroll ids specified");
     }
-    return RestResponse.ok(Json.object().put("succeeded", true).put("num_freed", 0));
+    List<Long> open = ids.stream().flatMapToLong(Scrolls::viewIn).distinct().boxed().toList();
+    boolean all = ids.contains("_all");
+    boolean any =
+        (all || !open.isEmpty())
+            && searcher.coordination().map().featureLevel() >= PinnedView.LEVEL;
+    int freed = any ? views().close(all ? null : open) : 0;
+    return RestResponse.ok(Json.object().put("succeeded", true).put("num_freed", freed));
+  }
+
+  /** An id that names no view has nothing to free. */
+  private static LongStream viewIn(String text) {
+    try {
+      return PinnedCursor.viewOf(placeOf(ScrollIds.place(text))).stream();
+    } catch (ApiException _) {
+      return LongStream.empty();
+    }
   }
 
   private static ObjectNode parse(String json) {

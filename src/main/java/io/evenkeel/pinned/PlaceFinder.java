@@ -1,0 +1,82 @@
+package io.evenkeel.pinned;
+
+import io.evenkeel.index.ListingsIndex;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Ranges;
+import io.evenkeel.pinned.EditedHits.Unplaced;
+import io.evenkeel.pinned.Places.Place;
+import io.evenkeel.query.plan.PinnedView;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.PinnedReader;
+import io.evenkeel.store.RecordStore;
+import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds listings' places, by running a search on the versions that they had in a view. */
+record PlaceFinder(
+    RecordStore store,
+    ViewKeeper keeper,
+    Ranges ranges,
+    IndexInfo index,
+    PinnedView view,
+    Plan plan) {
+  private static final long MOST_BYTES = 4 << 20;
+
+  /** Places as many of them as have that many bytes. */
+  void place(List<Unplaced> listings, Places places) {
+    if (listings.isEmpty()) {
+      return;
+    }
+    var copies = new ArrayList<PinnedReader>();
+    try (var then = new ListingsIndex(Schema.parse(index.definition()))) {
+      int read = 0;
+      for (long bytes = 0; read < listings.size() && bytes < MOST_BYTES; read++) {
+        Listing version = versionInView(listings.get(read), copies);
+        if (version != null) {
+          then.add(version);
+          bytes += version.bytes();
+        }
+      }
+      Map<String, Place> found = new HashMap<>();
+      for (Hit hit : then.search(plan.withoutAggs().withAfter(List.of()).withTopN(read)).hits()) {
+        found.put(hit.id(), new Place(hit.score(), hit.sort()));
+      }
+      listings.subList(0, read).forEach(each -> places.put(each.key(), found.get(each.id())));
+    } finally {
+      copies.forEach(PinnedReader::close);
+    }
+  }
+
+  private @Nullable Listing versionInView(Unplaced listing, List<PinnedReader> opened) {
+    long hash = Hashes.of(listing.id());
+    long boundary = view.start().nextOfHash(hash);
+    PinnedReader copy = copyWith(hash, opened);
+    if (!copy.covers(boundary)) {
+      throw keeper.lacking(copy.group(), view.id());
+    } else if (copy.nextSeqNo(index.id()) <= listing.seqNo()) {
+      throw ViewErrors.fetching(copy.group()); // It has just been replaced by an older one.
+    }
+    return copy.versionAt(boundary, index.id(), hash, listing.id());
+  }
+
+  private PinnedReader copyWith(long hash, List<PinnedReader> opened) {
+    for (PinnedReader copy : opened) {
+      if (copy.has(hash)) {
+        return copy;
+      }
+    }
+    PinnedReader copy = PinnedReader.having(store, ranges, hash, view.id());
+    if (copy == null) {
+      throw ViewErrors.fetching(ranges.groupOf(hash));
+    }
+    opened.add(copy);
+    return copy;
+  }
+}

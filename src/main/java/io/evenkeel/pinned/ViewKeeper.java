@@ -1,0 +1,262 @@
+package io.evenkeel.pinned;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ShapeCache;
+import io.evenkeel.pinned.ViewMessages.CloseViews;
+import io.evenkeel.pinned.ViewMessages.Holding;
+import io.evenkeel.pinned.ViewMessages.InUse;
+import io.evenkeel.pinned.ViewMessages.OpenView;
+import io.evenkeel.pinned.ViewMessages.ViewOpened;
+import io.evenkeel.pinned.ViewMessages.ViewsClosed;
+import io.evenkeel.pinned.ViewMessages.ViewsInUse;
+import io.evenkeel.query.plan.PinnedView;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.store.Pin;
+import io.evenkeel.store.PinnedReader;
+import io.evenkeel.store.RecordStore;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+
+/**
+ * Keeps one server's copies pinned for the views that are in use, and for no others. It learns of a
+ * view when that is opened, from each search of it, and from its peers. So a server that was away,
+ * or that answers no search, has it too. Thread-safe.
+ */
+final class ViewKeeper {
+  static final int MOST_VIEWS = 2000;
+
+  /** Views end when they keep more than this on a disk that is low, or on one that is full. */
+  private static final long MOST_BYTES_IF_LOW = 1L << 30;
+
+  private static final long MOST_BYTES_IF_FULL = 16L << 20;
+  private static final long GRACE_MILLIS = ViewTiming.GRACE.toMillis();
+  private static final long TICK_MILLIS = ViewTiming.TICK.toMillis();
+
+  private final int self;
+  private final Loop loop;
+  private final Calls calls;
+  private final MapSource maps;
+  private final RecordStore store;
+  private final ShapeCache<List<Group>> ownGroups;
+  private final Backfill backfill;
+  private final Sweeper sweeper;
+  private final LongConsumer onEnd;
+
+  /** By view, how long it has left, its grace included. */
+  private final Map<Long, Long> leftMillis = new ConcurrentHashMap<>();
+
+  /** Why some views must not be pinned again, although a client or a peer still names them. */
+  private final Cache<Long, String> ended =
+      Caffeine.newBuilder().maximumSize(10 * MOST_VIEWS).executor(Runnable::run).build();
+
+  ViewKeeper(
+      int self, Loop loop, Calls calls, MapSource maps, RecordStore store, LongConsumer onEnd) {
+    this.self = self;
+    this.loop = loop;
+    this.calls = calls;
+    this.maps = maps;
+    this.store = store;
+    this.onEnd = onEnd;
+    ownGroups = new ShapeCache<>(map -> map.groupsOf(self));
+    backfill = new Backfill(self, loop, calls, maps, store);
+    sweeper = new Sweeper(loop, store.pinned);
+    calls.serve(OpenView.class, loop, this::open);
+    calls.serve(CloseViews.class, loop, ask -> completedFuture(close(ask)));
+    calls.serve(ViewsInUse.class, loop, told -> completedFuture(hear(told)));
+    loop.every(ViewTiming.TICK, this::tick);
+  }
+
+  private List<Integer> groups() {
+    return ownGroups.in(maps.current()).stream().map(Group::id).toList();
+  }
+
+  private CompletableFuture<ViewOpened> open(OpenView ask) {
+    if (!leftMillis.containsKey(ask.view())) {
+      makeRoom();
+    }
+    leftMillis.merge(ask.view(), GRACE_MILLIS + TICK_MILLIS, Math::max);
+    List<Integer> groups = groups();
+    for (int group : groups) {
+      if (store.pinned.pin(group, ask.view()) == null) {
+        var _ = store.pinned.pin(group, ask.view(), ask.indexId(), Pin.OPEN, 0);
+      }
+    }
+    // A disk that has no room for a pin has none for an edit either, and can still be read out.
+    boolean frozen = store.takesNoWrites();
+    return (frozen ? completedFuture(null) : store.sync())
+        .thenApplyAsync(_ -> opened(groups, ask, frozen), loop);
+  }
+
+  private ViewOpened opened(List<Integer> groups, OpenView ask, boolean frozen) {
+    var copies = new ArrayList<Holding>();
+    for (int group : groups) {
+      try (PinnedReader copy = PinnedReader.of(store, maps.current().ranges(), group, ask.view())) {
+        Pin pin = copy == null ? null : copy.pin();
+        if (copy != null && (pin != null || frozen)) {
+          long from = pin == null ? copy.nextSeqNo(ask.indexId()) : pin.from();
+          copies.add(new Holding(group, copy.depth(), from));
+        }
+      }
+    }
+    return new ViewOpened(copies);
+  }
+
+  /** Views that have only their grace left make way for a new one. */
+  private void makeRoom() {
+    int excess = leftMillis.size() + 1 - MOST_VIEWS;
+    if (excess <= 0) {
+      return;
+    }
+    List<Long> spent =
+        leftMillis.entrySet().stream()
+            .filter(each -> each.getValue() <= GRACE_MILLIS)
+            .sorted(Map.Entry.comparingByValue())
+            .limit(excess)
+            .map(Map.Entry::getKey)
+            .toList();
+    unpin(spent);
+    if (spent.size() < excess) {
+      throw ApiException.overloaded(
+          "at most %d scrolls can be open at once. Clear those that are no longer read, or give them a shorter [scroll]"
+              .formatted(MOST_VIEWS));
+    }
+  }
+
+  private ViewsClosed close(CloseViews ask) {
+    List<Long> views = ask.views() == null ? List.copyOf(leftMillis.keySet()) : ask.views();
+    int known = (int) views.stream().filter(leftMillis::containsKey).count();
+    if (ask.atOnce()) {
+      end(views, "this scroll has been cleared");
+    } else {
+      views.forEach(view -> leftMillis.replace(view, GRACE_MILLIS));
+    }
+    return new ViewsClosed(known);
+  }
+
+  private void end(Collection<Long> views, String why) {
+    views.forEach(view -> ended.put(view, why));
+    unpin(views);
+  }
+
+  private void unpin(Collection<Long> views) {
+    for (long view : views) {
+      leftMillis.remove(view);
+      onEnd.accept(view);
+    }
+    Set<Long> gone = Set.copyOf(views);
+    for (int group : store.pinned.groups()) {
+      if (!gone.isEmpty() || store.pinned.pins(group).isEmpty()) {
+        var _ = store.pinned.unpin(group, gone);
+      }
+    }
+  }
+
+  /** Notes a search of a view. Throws a 404 if that has been ended. */
+  void use(long indexId, PinnedView view) {
+    String why = ended.getIfPresent(view.id());
+    if (why != null) {
+      throw ViewErrors.ended(why);
+    }
+    leftMillis.put(view.id(), view.keepMillis() + GRACE_MILLIS);
+    for (int group : groups()) {
+      hold(group, view.id(), indexId, view.start().nextOfGroup(group), view.keepMillis());
+    }
+  }
+
+  private void hold(int group, long view, long indexId, long boundary, long keepMillis) {
+    Pin pin = store.pinned.pin(group, view);
+    if (pin == null || pin.to() != boundary || pin.keepMillis() != keepMillis) {
+      var _ =
+          store
+              .pinned
+              .pin(group, view, indexId, boundary, keepMillis)
+              .thenRun(() -> backfill.fill(group, view));
+    } else if (!pin.covers(boundary)) {
+      backfill.fill(group, view);
+    }
+  }
+
+  /** What to throw when a search needs a version from a copy that does not cover the view. */
+  ApiException lacking(int group, long view) {
+    return backfill.isLost(group, view)
+        ? ViewErrors.ended(
+            "this scroll has expired, and some of its listings have been written since it began")
+        : ViewErrors.fetching(group);
+  }
+
+  private boolean hear(ViewsInUse told) {
+    List<Integer> groups = groups();
+    for (InUse each : told.pins()) {
+      if (groups.contains(each.group()) && ended.getIfPresent(each.view()) == null) {
+        // It loses a tick on the way, or two servers would keep it alive between them.
+        leftMillis.merge(each.view(), each.leftMillis() - TICK_MILLIS, Math::max);
+        Pin own = store.pinned.pin(each.group(), each.view());
+        if (own == null || own.to() == Pin.OPEN || !own.covers(each.boundary())) {
+          hold(each.group(), each.view(), each.indexId(), each.boundary(), each.keepMillis());
+        }
+      }
+    }
+    return true;
+  }
+
+  private void tick() {
+    ClusterMap map = maps.current();
+    leftMillis.replaceAll((_, left) -> left - TICK_MILLIS);
+    var over = new HashSet<Long>();
+    Map<Integer, List<InUse>> news = new TreeMap<>();
+    for (int group : store.pinned.groups()) {
+      for (Pin pin : store.pinned.pins(group)) {
+        // One that came with a restart or a copy has its whole time again.
+        long left = leftMillis.computeIfAbsent(pin.view(), _ -> pin.keepMillis() + GRACE_MILLIS);
+        if (map.hasDeleted(pin.indexId()) || ended.getIfPresent(pin.view()) != null) {
+          over.add(pin.view());
+        } else if (pin.to() != Pin.OPEN && pin.covers(pin.to()) && group < map.groups().size()) {
+          var use = new InUse(group, pin.view(), pin.indexId(), pin.to(), pin.keepMillis(), left);
+          Backfill.serversOf(map.group(group))
+              .filter(peer -> peer != self && left > GRACE_MILLIS - 2 * TICK_MILLIS)
+              .forEach(peer -> news.computeIfAbsent(peer, _ -> new ArrayList<>()).add(use));
+        }
+      }
+    }
+    leftMillis.entrySet().stream()
+        .filter(each -> each.getValue() <= 0)
+        .forEach(each -> over.add(each.getKey()));
+    unpin(over);
+    if (keepsTooMuch()) {
+      end(
+          List.copyOf(leftMillis.keySet()),
+          "a server's disk had no room for the edited listings as they were at this scroll's start");
+    }
+    news.forEach(
+        (peer, pins) -> {
+          var _ = calls.call(map.server(peer).address(), new ViewsInUse(pins), ViewTiming.CALL);
+        });
+    sweeper.step();
+  }
+
+  private boolean keepsTooMuch() {
+    long bytes = store.pinned.bytes();
+    return bytes > MOST_BYTES_IF_FULL
+        && switch (store.space()) {
+          case AMPLE -> false;
+          case LOW -> bytes > MOST_BYTES_IF_LOW;
+          case FULL, EXHAUSTED -> true;
+        };
+  }
+}
