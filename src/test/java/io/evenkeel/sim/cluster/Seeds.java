@@ -9,11 +9,19 @@ import java.util.stream.LongStream;
 /**
  * Runs a range of seeds on all cores. As a program it takes {@code FIRST COUNT}, or one seed, which
  * it replays with its faults and the nodes' logs on the simulated clock. With {@code
- * -Dsim.whole=api}, {@code recoveries} or {@code restarts}, the nodes are whole.
+ * -Dsim.whole=api}, {@code recoveries}, {@code restarts} or {@code scrolls}, the nodes are whole.
  */
 public final class Seeds {
   private static final Map<String, Kind> WHOLE =
-      Map.of("api", ApiRun::new, "recoveries", RecoveryRun::new, "restarts", RestartRun::new);
+      Map.of(
+          "api",
+          ApiRun::new,
+          "recoveries",
+          RecoveryRun::new,
+          "restarts",
+          RestartRun::new,
+          "scrolls",
+          ScrollRun::new);
 
   final Tally tally = new Tally();
   final Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();

@@ -1,0 +1,182 @@
+package io.evenkeel.sim.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.sim.HashOrder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Scrolls under edits and faults. One client writes one bulk at a time, with external versions. It
+ * notes each listing's history, so what a scroll may and must show is known.
+ */
+final class ScrollRun extends SeededRun {
+  static final String FINISHED = "scrolls finished";
+  static final String EDITED = "hits that were edited since their scroll began";
+
+  private static final int IDS = 150;
+  private static final String DEFINITION =
+      "{'mappings': {'properties': {'pay': {'type': 'long'}, 'open': {'type': 'boolean'}}}}";
+
+  /** A deleted listing is not open. */
+  private record Version(boolean open, int pay) {}
+
+  private final ApiClient client = new ApiClient(cluster);
+
+  /** By id and then by version, all that have been sent. Version 0 is its absence. */
+  private final List<List<Version>> sent = new ArrayList<>();
+
+  private final int[] acknowledged = new int[IDS];
+  private boolean writing;
+  private int scrolling;
+
+  ScrollRun(long seed, Consumer<String> trace) {
+    super(seed, trace, WholeNodes::new);
+    HashOrder.follow(world);
+    IntStream.range(0, IDS).forEach(_ -> sent.add(new ArrayList<>(List.of(new Version(false, 0)))));
+  }
+
+  @Override
+  void play() {
+    cluster.awaitRest(RECOVERY_LIMIT);
+    operator.createIndex("jobs", DEFINITION.replace('\'', '"'), _ -> write(IDS));
+    cluster.await(() -> !writing && operator.idle(), RECOVERY_LIMIT, () -> "no write");
+    cluster.repeat(150, () -> loaded(() -> write(6)));
+    cluster.repeat(1_000, () -> loaded(this::beginScroll));
+    world.runFor(Duration.ofSeconds(2));
+    sufferFaults();
+    cluster.await(() -> scrolling == 0 && !writing, RECOVERY_LIMIT, () -> "a scroll never ends");
+  }
+
+  private void write(int count) {
+    if (writing) {
+      return;
+    }
+    writing = true;
+    var bulk = new StringBuilder();
+    int[] ids = random.ints(count, 0, IDS).distinct().toArray();
+    for (int id : ids) {
+      int kind = random.nextInt(12);
+      var version = new Version(kind > 1, random.nextInt(40));
+      bulk.append(
+              "{'%s': {'_id': '%d', 'version_type': 'external_gte', 'version': %d}}\n"
+                  .formatted(kind == 0 ? "delete" : "index", id, sent.get(id).size()))
+          .append(
+              kind == 0 ? "" : "{'open': %s, 'pay': %d}\n".formatted(version.open, version.pay));
+      sent.get(id).add(version);
+    }
+    untilAnswered(
+        "/jobs/_bulk",
+        bulk.toString(),
+        _ -> {
+          IntStream.of(ids).forEach(id -> acknowledged[id] = newest(id));
+          writing = false;
+        });
+  }
+
+  private int newest(int id) {
+    return sent.get(id).size() - 1;
+  }
+
+  private void untilAnswered(String url, String body, Consumer<JsonNode> answered) {
+    Runnable again =
+        () -> world.after(Duration.ofMillis(200), () -> untilAnswered(url, body, answered));
+    client.send(
+        SnapshotRun.call("POST", url, body),
+        answer -> {
+          Violation.unless(
+              answer.status() == 200 || answer.status() == 429 || answer.status() >= 500,
+              () -> url + " got " + answer);
+          if (answer.json().findValue("error") == null) {
+            answered.accept(answer.json());
+          } else {
+            again.run();
+          }
+        },
+        again);
+  }
+
+  private void beginScroll() {
+    if (scrolling < 6) {
+      scrolling++;
+      new Scroll().begin();
+    }
+  }
+
+  private final class Scroll {
+    private final int size = pick(3, 7, 20);
+    private final double pauseMillis = pick(20, 300, 1_500);
+    private final int[] oldestAtStart = acknowledged.clone();
+    private final Set<Integer> shown = new HashSet<>();
+    private int[] newestAtStart = {};
+    private int[] oldestNow = oldestAtStart;
+    private int lastPay = Integer.MAX_VALUE;
+    private int total;
+
+    void begin() {
+      untilAnswered(
+          "/jobs/_search?scroll=1m&version=true",
+          "{'size': %d, 'query': {'term': {'open': true}}, 'sort': [{'pay': 'desc'}]}"
+              .formatted(size),
+          page -> {
+            newestAtStart = IntStream.range(0, IDS).map(ScrollRun.this::newest).toArray();
+            total = page.at("/hits/total/value").asInt();
+            read(page);
+          });
+    }
+
+    private void read(JsonNode page) {
+      JsonNode hits = page.at("/hits/hits");
+      hits.forEach(this::check);
+      if (hits.size() < size) {
+        finish();
+        return;
+      }
+      world.after(
+          Duration.ofMillis((long) (random.nextExponential() * (loading ? pauseMillis : 1))),
+          () -> {
+            oldestNow = acknowledged.clone();
+            untilAnswered(
+                "/_search/scroll",
+                "{'scroll_id': %s}".formatted(page.get("_scroll_id")),
+                this::read);
+          });
+    }
+
+    private void check(JsonNode hit) {
+      int id = hit.path("_id").asInt();
+      int version = hit.path("_version").asInt();
+      int place = hit.at("/sort/0").asInt();
+      List<Version> history = sent.get(id);
+      Violation.unless(shown.add(id), () -> "twice: " + hit);
+      Violation.unless(shown.size() <= total, () -> "past the total: " + hit);
+      Violation.unless(version >= oldestNow[id], () -> "outdated: " + hit);
+      Violation.unless(
+          history.get(version).equals(new Version(true, hit.at("/_source/pay").asInt())),
+          () -> "no match: " + hit);
+      Violation.unless(
+          place <= lastPay
+              && history
+                  .subList(oldestAtStart[id], newestAtStart[id] + 1)
+                  .contains(new Version(true, place)),
+          () -> "not where it stood at the start: " + hit);
+      lastPay = place;
+      tally.add(EDITED, version > newestAtStart[id] ? 1 : 0);
+    }
+
+    private void finish() {
+      for (int id = 0; id < IDS; id++) {
+        int each = id;
+        boolean matchedThroughout =
+            sent.get(id).stream().skip(oldestAtStart[id]).allMatch(Version::open);
+        Violation.unless(!matchedThroughout || shown.contains(id), () -> "never shown: " + each);
+      }
+      tally.count(FINISHED);
+      scrolling--;
+    }
+  }
+}
