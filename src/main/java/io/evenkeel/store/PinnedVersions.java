@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ public final class PinnedVersions {
     volatile Marks marks = Marks.NONE;
 
     /** About how much it keeps. A sweep counts that anew. */
-    volatile long bytes;
+    final AtomicLong bytes = new AtomicLong();
 
     volatile boolean hasVersions;
 
@@ -105,7 +106,7 @@ public final class PinnedVersions {
   private static void keep(int slot, Copy copy, Kept kept, List<Disk.Step> batch) {
     if (copy.needs(kept)) {
       batch.add(RecordStore.put(keyOf(slot, kept), RecordStore.LISTING.encode(kept.listing)));
-      copy.bytes += kept.listing.bytes();
+      copy.bytes.addAndGet(kept.listing.bytes());
       copy.hasVersions = true;
     }
   }
@@ -151,7 +152,7 @@ public final class PinnedVersions {
 
   /** About the size of all the versions that are kept. */
   public long bytes() {
-    return bySlot.values().stream().mapToLong(copy -> copy.bytes).sum();
+    return bySlot.values().stream().mapToLong(copy -> copy.bytes.get()).sum();
   }
 
   /**
@@ -224,7 +225,7 @@ public final class PinnedVersions {
           if (copy.pins.isEmpty() && copy.hasVersions) {
             steps.add(
                 RecordStore.delete(Keys.of(slot, Keys.PINNED), Keys.of(slot, Keys.PINNED + 1)));
-            copy.bytes = 0;
+            copy.bytes.set(0);
             copy.hasVersions = false;
             copy.unswept = false;
           }
@@ -256,7 +257,7 @@ public final class PinnedVersions {
       this.slot = slot;
       this.copy = copy;
       copy.unswept = false;
-      bytesAtFirst = copy.bytes;
+      bytesAtFirst = copy.bytes.get();
       next = Keys.of(slot, Keys.PINNED);
     }
 
@@ -287,7 +288,7 @@ public final class PinnedVersions {
         return List.of();
       }
       if (!more && copy.hasVersions) {
-        copy.bytes = keptBytes + Math.max(0, copy.bytes - bytesAtFirst);
+        copy.bytes.updateAndGet(now -> keptBytes + Math.max(0, now - bytesAtFirst));
       }
       return unneeded.stream()
           .filter(kept -> !copy.needs(kept))
