@@ -1,6 +1,6 @@
 # Nodes that are declared lost behind a complete partition lose changes
 
-Status: partly fixed
+Status: fixed
 Kind: lost data
 
 **Found by** a developer, while fixing [two leaders](k7-two-maps-go-on.md).
@@ -9,11 +9,13 @@ Kind: lost data
 
 **Cause.** No probe crosses a complete partition. A merge took the registry and the pins whole from one side, and reported success whatever it did.
 
-**Fix.** Each entry and pin has the date of its last change, as have the last 256 removals, and the last 256 changes of aliases and settings. A merge that conflicts is rejected, and health is red once two have led for 3 s. The server [sets its writes aside](running-holder-declared-lost.md).
+**First fix.** Each entry and pin has the date of its last change, as have the last 256 removals, and the last 256 changes of aliases and settings. A merge that conflicts is rejected, and health is red once two have led for 3 s. The server [sets its writes aside](running-holder-declared-lost.md).
 
-**What is left.** Where both sides changed the same entry, alias or setting, one wins. No merge can keep both, and a side cannot tell dead nodes from those behind a complete partition, so only refusing every `declare-lost` of a majority would prevent it.
+**What that left.** Where both sides changed the same entry, alias or setting, one wins. No merge can keep both, and a side cannot tell dead nodes from those behind a complete partition, so only refusing every `declare-lost` of a majority would prevent it.
 One side's log of a group that both wrote to wins too, and only servers that were declared lost set the other's aside. A side that made over 256 such changes can undo the other's.
 
-**Test.** `DeclaredLostTest`, `ForkedMapsTest` and `RivalLeadersTest`. `ForkedMapsTest.manyRemovalsOnOneSideUndoNothingOfTheOther` is expected to fail.
+**Fix.** From feature level 17, [forks are never merged](../forked-maps.md). Each side keeps its data until an operator chooses, and the other then sets its own aside.
 
-**Cost.** Some 20 bytes of the map for each entry, pin and dated change, from level 16. Coordinators parse each definition that changes.
+**Test.** `DeclaredLostTest`, `ForkedMapsTest`, `LeftoversTest`, `RivalLeadersTest` and `ForkedClusterIT`.
+
+**Cost.** A fork needs an operator.

@@ -9,6 +9,6 @@ Kind: lost data
 
 **Cause.** Nothing looked for the declared ones, before or after.
 
-**Fix.** `declare-lost` refuses a coordinator that answers and has a store. A leader keeps surveying those that its roster lacks, and the group that was founded later hands over its map and joins the other.
+**Fix.** `declare-lost` refuses a coordinator that answers and has a store. The group that was founded later then handed over its map and joined the other. That was a merge, so [it has gone](../forked-maps.md): health is red, and the operator stops one side.
 
-**Test.** `DeclaredLostTest.twoMapsEndAsOneWhenThePartitionHeals`.
+**Test.** `DeclaredLostTest.soIsACoordinatorUntilItLosesItsStore`.

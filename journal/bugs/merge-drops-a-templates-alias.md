@@ -1,6 +1,6 @@
 # A merge of forked maps drops a template's alias
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester of [the fix for merged aliases](merged-alias-names-both-indexes.md).
@@ -9,8 +9,8 @@ Kind: wrong answer
 
 **Cause.** An alias that names one new index on each side looks like one that both sides moved.
 
-**Fix.** None. Keeping both would bring the earlier bug back for a move to a new index.
+**Fix.** From feature level 17, [forks are never merged](../forked-maps.md).
 
-**Test.** `ForkedMapsTest.evenIfItIsTheFirst`, a `@KnownBug`.
+**Test.** `ForkedMapsTest.soIsEachSidesFirstIndexOfAnAlias`.
 
-**Cost.** The operator must add the alias again.
+**Cost.** A fork needs an operator.

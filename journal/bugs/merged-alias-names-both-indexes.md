@@ -15,4 +15,6 @@ Kind: wrong answer
 
 **Cost.** Where each side added an existing index to one alias, only one addition is kept, as the manual says.
 
-**Test.** `ForkedMapsTest.anAliasThatBothMovedNamesOneIndex` and `anAliasThatBothRolledOverHasOneWriteIndex`.
+From feature level 17, [forks are never merged](../forked-maps.md), and that code is part of `Level16Merge`.
+
+**Test.** `Level16MergeTest`.

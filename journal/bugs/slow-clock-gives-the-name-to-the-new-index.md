@@ -1,6 +1,6 @@
 # A slow clock gives a name to the newer of two indexes
 
-Status: open
+Status: fixed
 Kind: other
 
 **Found by** a tester of faults.
@@ -9,8 +9,8 @@ Kind: other
 
 **Cause.** The merge orders the two by their creation dates, which come from routers' clocks.
 
-**Fix.** None. No node lived through both creations, so only clocks link them. Dating them by the servers' agreed clock would outvote one wrong machine, and is untried. Neither index is deleted.
+**Fix.** From feature level 17, [forks are never merged](../forked-maps.md). No node lived through both creations, so only an operator can say which index keeps the name.
 
-**Test.** `LostMapTest.evenIfItsRoutersClockWasSlow`, a `@KnownBug`.
+**Test.** `LostMapTest.evenIfItsRoutersClockWasSlow`.
 
-**Cost.** None.
+**Cost.** A fork needs an operator.

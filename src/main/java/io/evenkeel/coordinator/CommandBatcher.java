@@ -3,6 +3,7 @@ package io.evenkeel.coordinator;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
+import io.evenkeel.map.History;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Publications;
 import io.evenkeel.runtime.Loop;
@@ -54,6 +55,7 @@ final class CommandBatcher {
   private final RaftRunner runner;
   private final Loop loop;
   private final IntSupplier servers;
+  private final long token;
   private final List<Waiting> waiting = new ArrayList<>();
   private final SpacedCall<CoordinatorCalls.Reply> reads;
   private CompletableFuture<?> lastUrgent = CompletableFuture.completedFuture(null);
@@ -67,6 +69,7 @@ final class CommandBatcher {
     this.servers = servers;
     this.runner = runner;
     this.loop = loop;
+    token = loop.random().nextLong() | 1;
     reads = new SpacedCall<>(loop, () -> READ_GAP, this::read);
     lastEntryNanos = loop.nowNanos() - Publications.gap(Integer.MAX_VALUE).toNanos();
   }
@@ -147,10 +150,13 @@ final class CommandBatcher {
     urgent = !waiting.isEmpty();
     replicating = true;
     lastEntryNanos = loop.nowNanos();
+    var commands = new ArrayList<Command>();
+    batch.forEach(each -> commands.addAll(each.commands()));
+    if (runner.map().featureLevel() >= History.LEVEL) {
+      commands.add(new Command.Sign(token, runner.missesCoordinator()));
+    }
     Replies.onLoop(
-        runner.replicate(batch.stream().flatMap(each -> each.commands().stream()).toList()),
-        loop,
-        outcomes -> replicated(batch, outcomes));
+        runner.replicate(List.copyOf(commands)), loop, outcomes -> replicated(batch, outcomes));
   }
 
   private void replicated(List<Waiting> batch, @Nullable List<Outcome> outcomes) {

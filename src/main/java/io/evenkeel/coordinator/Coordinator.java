@@ -145,7 +145,8 @@ public final class Coordinator {
         duties == null
             ? List.of()
             : duties.vouchers().awaited().stream().map(ServerInfo::name).toList(),
-        duties == null ? List.of() : duties.rolledBack());
+        duties == null ? List.of() : duties.rolledBack(),
+        duties == null ? List.of() : duties.forkedServers());
   }
 
   private boolean inTouch() {

@@ -18,4 +18,7 @@ public interface DurableFile {
 
   /** Swaps in new contents, all or nothing, and durably. */
   void replace(Iterator<byte[]> parts);
+
+  /** Durably writes another file in the same folder, for an operator to read. */
+  void saveBeside(String name, byte[] contents);
 }

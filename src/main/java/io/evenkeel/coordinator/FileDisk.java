@@ -96,6 +96,16 @@ final class FileDisk implements DurableFile {
     }
   }
 
+  @Override
+  public void saveBeside(String name, byte[] contents) {
+    try {
+      reserve.draw(contents.length);
+      DurableFiles.replace(folder.resolve(name), contents);
+    } catch (IOException e) {
+      throw failed(e);
+    }
+  }
+
   private static void syncFolder(Path folder) throws IOException {
     try (var channel = FileChannel.open(folder, READ)) {
       channel.force(true);

@@ -11,10 +11,8 @@ import io.evenkeel.coordinator.Survey.Admit;
 import io.evenkeel.coordinator.Survey.Lead;
 import io.evenkeel.coordinator.Survey.Report;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.MapState;
-import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.microraft.MembershipChangeMode;
@@ -41,8 +39,6 @@ final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration DISK_PAUSE = Duration.ofSeconds(1);
-  private static final Duration RIVAL_PAUSE = Duration.ofSeconds(1);
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Puts a refounded log above any that the old group's lost members could bring back. */
@@ -65,10 +61,6 @@ final class Membership {
    */
   private @Nullable Roster joining;
 
-  /** A leader whose map a rival has taken, and that is to stop and join it. */
-  private @Nullable RaftRunner yielding;
-
-  private boolean seekingRival;
   private String activity = "is asking the other coordinators what they hold";
 
   Membership(RaftRunner.Parts parts, int index, DurableFile disk, Calls calls, Excuses excuses) {
@@ -148,16 +140,10 @@ final class Membership {
 
   private void survey() {
     RaftRunner runner = runner();
-    if (runner != null && (runner.hasEnded() || runner.equals(yielding))) {
-      yielding = null;
+    if (runner != null && runner.hasEnded()) {
       stopRaft();
     } else if (runner != null && runner.mustStepDown()) {
       seat.restart();
-    } else if (runner != null
-        && runner.leads()
-        && !seekingRival
-        && runner.committedRoster().members().size() < cluster.coordinators().size()) {
-      seekRival(runner);
     }
     if (isWorking() || takesItselfForLeader()) {
       loop.schedule(PAUSE, this::step);
@@ -167,54 +153,6 @@ final class Membership {
         Surveyor.survey(cluster.coordinators(), index, loop, calls),
         loop,
         findings -> whileDiskWorks(() -> act(requireNonNull(findings))));
-  }
-
-  /**
-   * Coordinators that were declared lost behind a partition may still have a leader. The group that
-   * was founded later hands that one its map to merge, and then joins it.
-   */
-  private void seekRival(RaftRunner own) {
-    seekingRival = true;
-    Replies.onLoop(
-        Surveyor.survey(cluster.coordinators(), index, loop, calls)
-            .thenComposeAsync(findings -> handOver(own, findings), loop),
-        loop,
-        taken -> {
-          loop.schedule(RIVAL_PAUSE, () -> seekingRival = false);
-          yielding = Boolean.TRUE.equals(taken) ? own : null;
-        });
-  }
-
-  private CompletableFuture<Boolean> handOver(RaftRunner own, Surveyor.Findings findings) {
-    Lead rival = findings.lead();
-    if (rival == null
-        || !own.equals(runner())
-        || rival.founders().equals(seat.store().founders())) {
-      return completedFuture(false);
-    }
-    Report report = requireNonNull(findings.reports().get(rival.leader()));
-    int term = requireNonNull(report.holding()).term();
-    boolean later = own.term() > term || (own.term() == term && index > rival.leader());
-    if (!later || isForeign(report, Survey.Holding::differsFrom)) {
-      return completedFuture(false);
-    }
-    String name = RaftMember.name(rival.leader());
-    var merge = new CoordinatorCalls.Submit(List.of(new Command.Merge(own.map())), null, false);
-    return calls
-        .call(cluster.coordinators().get(rival.leader()), merge, HANDOVER_TIMEOUT)
-        .thenApplyAsync(reply -> wasMerged(reply, name), loop);
-  }
-
-  private boolean wasMerged(CoordinatorCalls.Reply reply, String rival) {
-    if (!(reply instanceof CoordinatorCalls.Done(List<Outcome> outcomes))) {
-      return false;
-    }
-    if (outcomes.getFirst() instanceof Outcome.Rejected refusal) {
-      announce("keeps its map, though %s leads too: %s".formatted(rival, refusal.detail()));
-      return false;
-    }
-    announce("has handed its map to " + rival + ", which leads too");
-    return true;
   }
 
   private boolean takesItselfForLeader() {
@@ -266,6 +204,7 @@ final class Membership {
       if (runner == null
           || !lead.roster().equals(joining)
           || !seat.store().founders().equals(lead.founders())) {
+        seat.saveCatalogUnlessOf(lead.founders());
         seat.startFresh(newMember(), lead.founders(), List.of());
         joining = lead.roster();
         excuses.forget();

@@ -18,7 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ final class Prober {
   private final Loop loop;
   private final Bypass calls;
   private final Consumer<Command> submit;
-  private final BiConsumer<ServerInfo, Probe.Reply> onReply;
+  private final BiPredicate<ServerInfo, Probe.Reply> onReply;
   private final Map<Replica, Long> silentSinceNanos = new HashMap<>();
   private final Set<Integer> asked = new HashSet<>();
   private final BitSet unreachable = new BitSet();
@@ -58,11 +58,12 @@ final class Prober {
   private int suspectCursor;
   private int cursor;
 
+  /** {@code onReply} is given each answer of the run that was asked, and says whether it counts. */
   Prober(
       Loop loop,
       Bypass calls,
       Consumer<Command> submit,
-      BiConsumer<ServerInfo, Probe.Reply> onReply) {
+      BiPredicate<ServerInfo, Probe.Reply> onReply) {
     this.loop = loop;
     this.calls = calls;
     this.submit = submit;
@@ -178,10 +179,10 @@ final class Prober {
   private void answered(
       ServerInfo server, Probe.@Nullable Reply reply, long askedNanos, long patienceNanos) {
     asked.remove(server.id());
-    boolean answers = reply != null && reply.bootId() == server.bootId();
+    boolean answers =
+        reply != null && reply.bootId() == server.bootId() && onReply.test(server, reply);
     if (reply != null && answers) {
       commits.addAll(reply.commits());
-      onReply.accept(server, reply);
     }
     if (answers || !server.live()) {
       silentSinceNanos.remove(server.replica());

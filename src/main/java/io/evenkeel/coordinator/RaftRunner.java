@@ -40,6 +40,9 @@ final class RaftRunner implements Transport {
 
   private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** Shorter than it takes a group to evict a member that the same partition has cut off. */
+  private static final long MISSED_NANOS = Duration.ofMillis(750).toNanos();
+
   /** The log is cut once it has this much, however few its entries: all of it is on the heap. */
   private static final long CHECKPOINT_BYTES = 16 << 20;
 
@@ -217,14 +220,25 @@ final class RaftRunner implements Transport {
   private boolean lacksQuorum() {
     List<RaftMember> voters = committedRoster().voters();
     long heard =
-        voters.stream().filter(voter -> voter.equals(store.self()) || isHeard(voter)).count();
+        voters.stream()
+            .filter(voter -> voter.equals(store.self()) || isHeard(voter, SILENCE_NANOS))
+            .count();
     // Of four voters or six, half can commit. Of two, it takes both.
     return heard * 2 < voters.size() || (heard == 1 && voters.size() == 2);
   }
 
-  private boolean isHeard(RaftMember member) {
+  /** Whether some coordinator is not following this leader, and so could be leading others. */
+  boolean missesCoordinator() {
+    long following =
+        committedRoster().members().stream()
+            .filter(member -> member.equals(store.self()) || isHeard(member, MISSED_NANOS))
+            .count();
+    return following < parts.cluster().coordinators().size();
+  }
+
+  private boolean isHeard(RaftMember member, long withinNanos) {
     Long nanos = heardNanos.get(member);
-    return nanos != null && parts.loop().nowNanos() - nanos < SILENCE_NANOS;
+    return nanos != null && parts.loop().nowNanos() - nanos < withinNanos;
   }
 
   /** Whether it knows a leader, and has caught up with it at some time in this term. */

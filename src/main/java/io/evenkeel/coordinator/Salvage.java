@@ -9,6 +9,7 @@ import io.evenkeel.runtime.Futures;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -23,8 +24,8 @@ final class Salvage {
 
   private Salvage() {}
 
-  /** The newest map at any server that answers, or the given one if none is newer. */
-  static CompletableFuture<ClusterMap> newest(ClusterMap known, Bypass calls) {
+  /** Of the servers that answer, the one with the newest map, unless that is no newer than this. */
+  static CompletableFuture<Optional<Address>> newest(ClusterMap known, Bypass calls) {
     List<CompletableFuture<Found>> probes =
         known.servers().stream()
             .filter(server -> server.state() != ServerInfo.State.GONE)
@@ -36,13 +37,12 @@ final class Salvage {
                         .handle((r, _) -> new Found(address, r == null ? 0 : r.mapVersion())))
             .toList();
     return Futures.all(probes)
-        .thenCompose(
+        .thenApply(
             all ->
                 all.stream()
                     .filter(found -> found.version() > known.version())
                     .max(Comparator.comparingLong(Found::version))
-                    .map(found -> from(found.address(), calls))
-                    .orElseGet(() -> CompletableFuture.completedFuture(known)));
+                    .map(Found::address));
   }
 
   static CompletableFuture<ClusterMap> from(Address server, Bypass calls) {

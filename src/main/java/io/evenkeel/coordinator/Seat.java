@@ -2,6 +2,8 @@ package io.evenkeel.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.map.Catalog;
+import io.evenkeel.map.ClusterMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Seat {
   private final RaftRunner.Parts parts;
+  private final DurableFile disk;
   private final RecordFile file;
   private @Nullable LogStore store;
   private @Nullable RaftRunner runner;
@@ -20,6 +23,7 @@ final class Seat {
 
   Seat(RaftRunner.Parts parts, int index, DurableFile disk) {
     this.parts = parts;
+    this.disk = disk;
     file = new RecordFile(disk, parts.network().level());
     store = LogStore.open(file, parts.cluster().clusterId(), index);
     if (store != null) {
@@ -59,6 +63,16 @@ final class Seat {
 
   void start(Position floor) {
     runner = new RaftRunner(parts, store(), floor);
+  }
+
+  /** A store of another Raft group may have a fork of the map, which no server need know. */
+  void saveCatalogUnlessOf(Roster founders) {
+    if (store != null && !store.founders().equals(founders)) {
+      ClusterMap map = store.replayAll(parts.cluster().groupSize()).map();
+      if (map.laidOut()) {
+        disk.saveBeside(Catalog.fileName(map), Catalog.fileContents(map));
+      }
+    }
   }
 
   /** Replaces the store with that of a new member, and starts a node on it. */

@@ -161,6 +161,19 @@ public sealed interface Command {
   /** Gives up on the disk of the server with that id: no group waits for it any more. */
   record DeclareLost(int server) implements Order {}
 
+  /** The same for a server that has a fork of the map, and is given as that fork lists it. */
+  @Since(History.LEVEL)
+  record DeclareForkLost(ServerInfo server) implements Order {}
+
+  /**
+   * Ends each of a leader's batches, and says how the {@link History} is to count it.
+   *
+   * @param token drawn at random for one spell as the leader
+   * @param missesCoordinator whether some coordinator does not follow this leader just now
+   */
+  @Since(History.LEVEL)
+  record Sign(long token, boolean missesCoordinator) implements Command {}
+
   /** Sets an entry of the registry, if it is still {@code expected}. A null stands for no entry. */
   record SetEntry(String key, @Nullable String expected, @Nullable String value) implements Order {}
 

@@ -4,6 +4,7 @@ import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.wire.Since;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that other nodes make of a coordinator. */
@@ -57,22 +58,28 @@ public final class CoordinatorCalls {
    * @param detail its role, or what it is waiting for
    * @param awaited the servers without whose word a leader changes no index and adds no server
    * @param rolledBack the logs that a leader has {@linkplain Commits#refused refused}
+   * @param forked the servers that a leader has found to have a fork of the map
    */
   public record Standing(
       String name,
       boolean working,
       String detail,
       List<String> awaited,
-      List<LogPosition> rolledBack) {
+      List<LogPosition> rolledBack,
+      @Since(History.LEVEL) List<ServerInfo> forked) {
 
     public static final String LEADS = "leads";
+
+    public Standing {
+      forked = Objects.requireNonNullElse(forked, List.of());
+    }
 
     public boolean leads() {
       return working && detail.equals(LEADS);
     }
 
     static Standing silent(String name) {
-      return new Standing(name, false, "does not answer", List.of(), List.of());
+      return new Standing(name, false, "does not answer", List.of(), List.of(), List.of());
     }
   }
 }

@@ -114,7 +114,22 @@ final class GroupRules {
           CONFLICT,
           "a replica of the last in-sync set may still be running");
     }
+    if (givesUpOnAServer(group, command.inSync())) {
+      draft.giveUpOnAServer();
+    }
     beginEpoch(group, command.leader(), command.inSync());
+  }
+
+  /** Whether it evicts a run that has not ended, or goes on without a lost holder. */
+  private boolean givesUpOnAServer(Group group, List<Replica> inSync) {
+    return group.holders().stream()
+            .anyMatch(id -> draft.server(id).state() == ServerInfo.State.GONE)
+        || group.inSync().stream()
+            .anyMatch(
+                run ->
+                    !inSync.contains(run)
+                        && !draft.hasEnded(run)
+                        && !group.mayRetire(run.server()));
   }
 
   private void beginEpoch(Group group, int leader, List<Replica> inSync) {

@@ -8,8 +8,7 @@ import java.util.TreeMap;
  * One of the cluster's indexes.
  *
  * @param id the version of the map that first had it
- * @param definition its settings and mappings as JSON, of which this package reads only the {@link
- *     AddedFields} and the parts that have {@link DefinitionDates}
+ * @param definition its settings and mappings as JSON
  * @param mappingVersion 1 at creation, and one more with each update
  */
 public record IndexInfo(

@@ -1,5 +1,6 @@
 package io.evenkeel.map;
 
+import io.evenkeel.wire.Since;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param founding 0 unless this version draws it
  * @param registry the new one, or null if it is unchanged
  * @param growth null if it is unchanged
+ * @param follows the end of the history of the version before, or null if that has none
  */
 public record MapDelta(
     long version,
@@ -31,7 +33,8 @@ public record MapDelta(
     long pinnedAt,
     long founding,
     @Nullable Map<String, String> registry,
-    @Nullable Growth growth) {
+    @Nullable Growth growth,
+    History.@Since(History.LEVEL) @Nullable Point follows) {
 
   /** The map of this version, given the one before. */
   public ClusterMap applyTo(ClusterMap before) {

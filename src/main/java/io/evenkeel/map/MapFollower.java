@@ -46,12 +46,13 @@ public final class MapFollower extends MapHistory {
   private MapFollower(
       ClusterConfig cluster,
       List<Address> seeds,
-      @Nullable ClusterMap kept,
+      @Nullable String server,
+      ClusterMap kept,
       Loop loop,
       Network network) {
     super(loop);
-    guard = kept == null ? null : new MapGuard(kept, this::current);
-    rejoining = kept == null ? new Rejoining(cluster.coordinators(), loop, network) : null;
+    guard = server == null ? null : new MapGuard(server, kept, this::current);
+    rejoining = server == null ? new Rejoining(cluster.coordinators(), loop, network) : null;
     this.loop = loop;
     this.network = network;
     feed = new MapFeed(loop, network);
@@ -73,9 +74,9 @@ public final class MapFollower extends MapHistory {
    * @param kept what the server's disk knows of the map. No map is taken that lacks any of that
    */
   public static MapFollower forServer(
-      ClusterConfig cluster, ClusterMap kept, Loop loop, Network network) {
+      ClusterConfig cluster, String name, ClusterMap kept, Loop loop, Network network) {
     long spreadNanos = STARTING_GAP.toNanos() * (cluster.initialServers() - STARTING_TOGETHER);
-    var follower = new MapFollower(cluster, List.of(), kept.withDatedPins(), loop, network);
+    var follower = new MapFollower(cluster, List.of(), name, kept.withDatedPins(), loop, network);
     Runnable begin =
         () -> {
           follower.watch();
@@ -102,7 +103,7 @@ public final class MapFollower extends MapHistory {
    */
   public static MapFollower start(
       ClusterConfig cluster, List<Address> seeds, Loop loop, Network network) {
-    var follower = new MapFollower(cluster, seeds, null, loop, network);
+    var follower = new MapFollower(cluster, seeds, null, ClusterMap.EMPTY, loop, network);
 
     loop.execute(follower::watch);
     return follower;

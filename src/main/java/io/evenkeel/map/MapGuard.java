@@ -13,19 +13,23 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a server from taking a map that does not {@linkplain MapMerger#covers cover} the one that
- * it knows, and meanwhile offers that one to the coordinators.
+ * it knows, and meanwhile offers that one to the coordinators. The one exception is a map that
+ * {@linkplain MapMerger#disowns disowns} the server, which it may take before it has begun to
+ * serve.
  */
 final class MapGuard {
   private static final Logger LOG = LoggerFactory.getLogger(MapGuard.class);
   private static final Duration OFFER_PERIOD = Duration.ofMillis(500);
 
+  private final String server;
   private final ClusterMap kept;
   private final Supplier<ClusterMap> current;
   private boolean offering;
   private String lastRefusal = "";
 
   /** The kept map is the one that the server's disk has from an earlier run. */
-  MapGuard(ClusterMap kept, Supplier<ClusterMap> current) {
+  MapGuard(String server, ClusterMap kept, Supplier<ClusterMap> current) {
+    this.server = server;
     this.kept = kept;
     this.current = current;
     offering = kept.laidOut();
@@ -54,26 +58,43 @@ final class MapGuard {
 
   boolean admits(ClusterMap map) {
     ClusterMap known = known();
-    if ((kept.version() == 0 && !known.laidOut()) || MapMerger.covers(map, known)) {
-      offering = false;
-      lastRefusal = "";
-      return true;
+    boolean starting = current.get().version() == 0;
+    if ((kept.version() == 0 && !known.laidOut())
+        || MapMerger.covers(map, known)
+        || (starting && MapMerger.disowns(map, known, server))) {
+      return admit();
     }
-    return refuse(MapMerger.conflict(map, known));
+    // A fork is offered too, so that the leader can name this server.
+    String conflict = MapMerger.conflict(map, known);
+    return refuse(conflict, conflict == null || MapMerger.isFork(map, known, server));
   }
 
-  /** A step that lowers an epoch was made from an older map that has reached the same version. */
+  /**
+   * A step that follows another history, or lowers an epoch, was made from another map that has
+   * reached the same version.
+   */
   boolean admits(MapDelta step) {
-    List<Group> groups = known().groups();
-    return step.groups().stream()
-            .noneMatch(
-                each -> each.id() < groups.size() && each.epoch() < groups.get(each.id()).epoch())
-        || refuse(null);
+    ClusterMap known = known();
+    List<Group> groups = known.groups();
+    boolean follows =
+        (step.follows() == null || step.follows().equals(History.endOf(known)))
+            && step.groups().stream()
+                .noneMatch(
+                    each ->
+                        each.id() < groups.size() && each.epoch() < groups.get(each.id()).epoch());
+    return follows ? admit() : refuse(null, true);
+  }
+
+  /** Returns true. */
+  private boolean admit() {
+    offering = false;
+    lastRefusal = "";
+    return true;
   }
 
   /** Returns false. */
-  private boolean refuse(@Nullable String conflict) {
-    offering = conflict == null && known().laidOut();
+  private boolean refuse(@Nullable String conflict, boolean offer) {
+    offering = offer && known().laidOut();
     String refusal =
         Objects.requireNonNullElse(conflict, "lacks changes that this server has seen");
     if (!refusal.equals(lastRefusal)) {

@@ -112,15 +112,7 @@ public final class MapState {
         .boxed()
         .sorted(Comparator.comparingInt(i -> rank(batch.get(i))))
         .forEachOrdered(i -> rejections[i] = attempt(draft, batch.get(i)));
-    draft.settleHolds();
-    MapDelta delta = draft.delta();
-    if (delta != null
-        && (delta.registry() != null
-            || delta.pinnedWords() != null
-            || !delta.indexes().isEmpty())) {
-      draft.dateChanges();
-      delta = draft.delta();
-    }
+    MapDelta delta = draft.finish();
     map = delta == null ? map : delta.applyTo(map);
     var outcomes = new ArrayList<Outcome>();
     for (Rejection rejection : rejections) {
@@ -147,6 +139,7 @@ public final class MapState {
         case Command.Filled filled -> servers.filled(filled);
         case Command.Drain drain -> servers.drain(drain);
         case Command.DeclareLost lost -> servers.declareLost(lost);
+        case Command.DeclareForkLost(ServerInfo server) -> servers.declareLost(server);
         case Command.LayOut layOut -> groups.layOut(layOut);
         case Command.WantGroups want -> groups.want(want);
         case Command.Split split -> groups.split(split, commits);
@@ -173,6 +166,7 @@ public final class MapState {
         case Command.PinWords pin -> index.pin(pin.pin(), pin.unpin());
         case Command.SetEntry entry -> draft.setEntry(entry);
         case Command.Claim _ -> {}
+        case Command.Sign sign -> draft.sign(sign);
         case Command.DatePins _ -> draft.datePins();
         case Command.Found(long founding) -> draft.found(founding);
         case Command.Merge(ClusterMap found) -> {

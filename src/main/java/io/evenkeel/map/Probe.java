@@ -5,19 +5,23 @@ import io.evenkeel.runtime.Message;
 import io.evenkeel.wire.Since;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The leading coordinator's question to a server: are you running, and which map do you have? */
 public record Probe() implements Bypass.Passable<Probe.Reply> {
   /**
    * The run that answered, its version of the map, its groups' commits, its disk's level, and
    * whether its disk or index has stopped.
+   *
+   * @param history the end of its map's, or null if that has none
    */
   public record Reply(
       long bootId,
       long mapVersion,
       List<LogPosition> commits,
       Level disk,
-      @Since(16) Boolean stuck) {
+      @Since(16) Boolean stuck,
+      History.@Since(History.LEVEL) @Nullable Point history) {
     public Reply {
       stuck = Boolean.TRUE.equals(stuck);
     }

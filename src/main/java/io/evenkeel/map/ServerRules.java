@@ -151,6 +151,25 @@ final class ServerRules {
     draft.put(server.withState(State.GONE));
   }
 
+  /** One that joined the other side of a fork is listed here, only to be gone. */
+  void declareLost(ServerInfo forked) {
+    ServerInfo known = newestNamed(forked.name());
+    if (known != null && known.state() != State.GONE) {
+      declareLost(new Command.DeclareLost(known.id()));
+    } else {
+      draft.put(
+          new ServerInfo(
+              draft.serverCount(),
+              forked.name(),
+              forked.address(),
+              forked.machine(),
+              forked.zone(),
+              forked.bootId(),
+              State.GONE,
+              false));
+    }
+  }
+
   private State liveState(int server) {
     return draining.contains(server) ? State.DRAINING : State.UP;
   }

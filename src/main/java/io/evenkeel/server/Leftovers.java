@@ -1,8 +1,11 @@
 package io.evenkeel.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.ScanPage;
@@ -15,12 +18,14 @@ import io.evenkeel.store.RescuedCopy;
 import io.evenkeel.store.SetAside;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -33,7 +38,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The writes that only this server has, because holders of a group were declared lost and the group
  * went on without them. Its copy is about to be replaced or deleted, so they are {@linkplain
- * SetAside set aside} first. It blocks, and is for one thread.
+ * SetAside set aside} first. After a fork that may be any write that it has. It blocks, and is for
+ * one thread.
  */
 final class Leftovers {
   private static final Logger LOG = LoggerFactory.getLogger(Leftovers.class);
@@ -77,6 +83,16 @@ final class Leftovers {
               || (own.external() && version == own.version() && checksum != checksumOf(own));
       return !deleted && mayBeOlder ? Age.CONTESTED : Age.NOT_NEWER;
     }
+
+    /** Terms and the cluster's own versions say nothing of a write in another history. */
+    Age ageOfForked(Listing own) {
+      if (own.external() && (external || equals(NEVER)) && version < own.version()) {
+        return Age.NEWER;
+      } else if (checksum == checksumOf(own) || (deleted && own.deleted())) {
+        return Age.NOT_NEWER;
+      }
+      return equals(NEVER) ? Age.NEWER : Age.CONTESTED;
+    }
   }
 
   /** One index's listings of a copy here that now belong to one group. */
@@ -92,17 +108,24 @@ final class Leftovers {
   private final ClusterMap kept;
   private final @Nullable ServerInfo formerSelf;
   private final Servers servers;
+  private boolean forked;
 
   /** The server that has shown what it has of each piece. That proves nothing once it is gone. */
   private final Map<Piece, Integer> witnesses = new HashMap<>();
+
+  /** The pieces of indexes that the cluster lacks, which have been set aside whole. */
+  private final Set<Piece> unshared = new HashSet<>();
 
   private boolean foundAny;
 
   /**
    * Takes this server's data folder and name. The store must still have the map that it was written
    * under.
+   *
+   * @param forked whether that map is a fork which the cluster has disowned
    */
-  Leftovers(RecordStore store, Path data, String name, Servers servers) {
+  Leftovers(RecordStore store, Path data, String name, Servers servers, boolean forked) {
+    this.forked = forked;
     this.store = store;
     this.data = SetAside.in(data);
     this.servers = servers;
@@ -116,12 +139,12 @@ final class Leftovers {
 
   /** Compares what it can, and says whether that was all. */
   boolean compare(ClusterMap map) {
+    // An earlier checkpoint of a server that was disowned may be of the same fork.
+    forked |= MapMerger.conflict(map, kept) != null;
     boolean done = true;
     for (int own : kept.laidOut() ? store.groups() : List.<Integer>of()) {
-      Group before = kept.group(kept.ranges().ancestorOf(own));
-      boolean allLost = map.holdersLeft(before).isEmpty();
-      if (allLost || wasLostHolder(before, map)) {
-        for (IndexInfo index : map.indexes()) {
+      if (forked || wentOnWithout(kept.group(kept.ranges().ancestorOf(own)), map)) {
+        for (IndexInfo index : (forked ? kept : map).indexes()) {
           for (int heir : heirsOf(own, index.id(), map)) {
             done &= compare(new Piece(own, heir, index.id()), map);
           }
@@ -131,10 +154,12 @@ final class Leftovers {
     return done;
   }
 
-  private boolean wasLostHolder(Group before, ClusterMap map) {
-    return formerSelf != null
-        && before.holders().contains(formerSelf.id())
-        && !map.holdersLeft(before).contains(formerSelf.id());
+  private boolean wentOnWithout(Group before, ClusterMap map) {
+    List<Integer> left = map.holdersLeft(before);
+    return left.isEmpty()
+        || (formerSelf != null
+            && before.holders().contains(formerSelf.id())
+            && !left.contains(formerSelf.id()));
   }
 
   /** None if the copy has no listing of that index. */
@@ -155,6 +180,12 @@ final class Leftovers {
     if (witness != null && map.server(witness).state() != ServerInfo.State.GONE) {
       return true;
     }
+    if (forked && !isShared(piece.indexId, map)) {
+      if (unshared.add(piece)) {
+        setAside(piece, map, Map.of(), Age.NEWER, "");
+      }
+      return true;
+    }
     for (int server : map.serving(map.group(piece.heir))) {
       Optional<Map<String, Written>> theirs = versionsOf(piece, map, map.server(server));
       if (theirs.isPresent()) {
@@ -167,10 +198,20 @@ final class Leftovers {
     return false;
   }
 
+  /** Each side of a fork can give the same id to an index of its own. */
+  private boolean isShared(long indexId, ClusterMap map) {
+    IndexInfo theirs = map.index(indexId);
+    IndexInfo own = requireNonNull(kept.index(indexId));
+    return theirs != null
+        && theirs.createdMillis() == own.createdMillis()
+        && theirs.name().equals(own.name());
+  }
+
   private void setAside(
       Piece piece, ClusterMap map, Map<String, Written> theirs, Age age, String suffix) {
     Function<Listing, Written> there = own -> theirs.getOrDefault(own.id(), Written.NEVER);
-    Predicate<Listing> ofAge = own -> there.apply(own).ageOf(own) == age;
+    Predicate<Listing> ofAge =
+        own -> (forked ? there.apply(own).ageOfForked(own) : there.apply(own).ageOf(own)) == age;
     Predicate<Listing> deletes = own -> own.deleted() && !there.apply(own).deleted;
     Predicate<Listing> edits =
         own ->
@@ -219,11 +260,13 @@ final class Leftovers {
               ? rescued.newestOf(
                   Stream.concat(Stream.concat(unapplied, applied), spares.filter(inHeir)))
               : Stream.concat(applied.filter(each -> !logged.containsKey(each.id())), unapplied);
+      // A fork may have split a group further than the map has.
+      int group = Math.max(piece.own, piece.heir);
       // A file from before the damage may have more, and must not be replaced.
       String name =
           flawed
-              ? SetAside.name(piece.indexId, piece.heir, rescued.point()) + "-rescued"
-              : SetAside.name(piece.indexId, piece.heir, scan.point());
+              ? SetAside.name(piece.indexId, group, rescued.point()) + "-rescued"
+              : SetAside.name(piece.indexId, group, scan.point());
       Iterator<T> lines = choice.apply(all).iterator();
       if (lines.hasNext()) {
         foundAny = true;

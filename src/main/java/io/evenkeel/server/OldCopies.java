@@ -3,9 +3,11 @@ package io.evenkeel.server;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapMerger;
 import io.evenkeel.rescue.Rescue;
 import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.RecordStore;
+import io.evenkeel.store.SetAside;
 import io.evenkeel.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +29,8 @@ import org.slf4j.LoggerFactory;
 final class OldCopies implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OldCopies.class);
   private static final String PREFIX = "uncompared-";
-  private static final String NAME = PREFIX + "\\d+";
+  private static final String FORKED = "-forked";
+  private static final String NAME = PREFIX + "\\d+(" + FORKED + ")?";
 
   private record Checkpoint(RecordStore store, Leftovers leftovers) {}
 
@@ -47,13 +50,25 @@ final class OldCopies implements AutoCloseable {
 
   /** Returns once the store's copies may be replaced. */
   void compareOrKeep(RecordStore store, ClusterMap map) {
-    if (!new Leftovers(store, data, name, servers).compare(map)) {
-      Path folder = home().resolve(PREFIX + new KeptMap(store).read(name).version());
-      if (Files.notExists(folder)) {
-        store.checkpoint(folder);
-      }
-      LOG.warn("This server keeps its old copies in {} until their groups answer", folder);
+    ClusterMap kept = new KeptMap(store).read(name);
+    if (MapMerger.disowns(map, kept, name)) {
+      LOG.error(
+          "This server's fork of the map was declared lost. Its catalog is in the data folder's {}",
+          SetAside.writeCatalog(SetAside.in(data), kept));
+      keep(store, PREFIX + kept.version() + FORKED);
+      // Both sides have given the same places in their logs to different entries.
+      new KeptMap(store).startOver(name, map);
+    } else if (!new Leftovers(store, data, name, servers, false).compare(map)) {
+      keep(store, PREFIX + kept.version());
     }
+  }
+
+  private void keep(RecordStore store, String folderName) {
+    Path folder = home().resolve(folderName);
+    if (Files.notExists(folder)) {
+      store.checkpoint(folder);
+    }
+    LOG.warn("This server keeps its old copies in {} until their groups answer", folder);
   }
 
   /**
@@ -107,7 +122,8 @@ final class OldCopies implements AutoCloseable {
   private Checkpoint open(Path folder) {
     RecordStore store = Rescue.openStore(folder, clusterId);
     try {
-      return new Checkpoint(store, new Leftovers(store, data, name, servers));
+      boolean forked = folder.toString().endsWith(FORKED);
+      return new Checkpoint(store, new Leftovers(store, data, name, servers, forked));
     } catch (StoreException e) {
       store.close();
       throw e;

@@ -100,7 +100,7 @@ public final class ServerNode implements AutoCloseable {
         DiskReport.AskWaiting.class,
         Thread::startVirtualThread, // The disk may hang.
         _ -> CompletableFuture.completedFuture(DiskReport.of(node.name(), records(node), null)));
-    maps = MapFollower.forServer(cluster, kept, loop, network);
+    maps = MapFollower.forServer(cluster, node.name(), kept, loop, network);
     coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
   }
 
@@ -203,7 +203,7 @@ public final class ServerNode implements AutoCloseable {
   /** Nobody asks a server that is gone, so health could not tell of what it has set aside. */
   private void rejoinIfNeeded() {
     try {
-      var leftovers = new Leftovers(store, node.data(), node.name(), this::scan);
+      var leftovers = new Leftovers(store, node.data(), node.name(), this::scan, false);
       while (!closed && !leftovers.foundAny()) {
         var _ = leftovers.compare(maps.current());
         Platform.parkNanos(COMPARISON_PAUSE.toNanos());

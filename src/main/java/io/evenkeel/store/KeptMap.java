@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -92,6 +93,17 @@ public final class KeptMap {
   public void write(String server, ClusterMap map) {
     unwritten.set(new Kept(server, map));
     store.disk().submit(this::batch, true, () -> {});
+  }
+
+  /** Deletes all that was written under the kept map and keeps this one, in one step. It blocks. */
+  public void startOver(String server, ClusterMap map) {
+    var steps = new ArrayList<Disk.Step>();
+    for (Disk.Table table : Disk.Table.values()) {
+      steps.add(new Disk.Step.DeleteRange(table, Keys.slot(0), Keys.stamp()));
+      steps.add(new Disk.Step.DeleteRange(table, Keys.slot(-1), Keys.history(-1)));
+    }
+    steps.add(RecordStore.put(Keys.keptMap(), CODEC.encode(new Kept(server, map))));
+    RecordStore.writeNow(store.disk(), steps);
   }
 
   private List<Disk.Step> batch() {

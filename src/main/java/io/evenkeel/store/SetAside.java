@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.evenkeel.map.Catalog;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -42,7 +44,7 @@ public final class SetAside {
         records
             .resolveSibling(FOLDER)
             .toFile()
-            .list((_, name) -> name.endsWith(".jsonl") || name.endsWith(".ndjson"));
+            .list((_, name) -> name.matches(".*\\.(json|jsonl|ndjson)"));
     return names != null && names.length > 0;
   }
 
@@ -101,6 +103,11 @@ public final class SetAside {
             out.write('\n');
           }
         });
+  }
+
+  /** And for the catalog of a fork that the cluster went on without. */
+  public static Path writeCatalog(DataFolder data, ClusterMap fork) {
+    return writeFile(data, Catalog.fileName(fork), out -> out.write(Catalog.fileContents(fork)));
   }
 
   private static String unlessNewer(Listing listing) {

@@ -2,8 +2,11 @@ package io.evenkeel.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LossCheck;
+import io.evenkeel.map.MapState;
 import io.evenkeel.runtime.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -77,22 +80,77 @@ class DeclaredLostTest extends RestorableCluster {
   }
 
   @Test
-  void twoMapsEndAsOneWhenThePartitionHeals() {
-    forkAndHeal(
-        new Command.SetEntry("near", null, "1"), new Command.ChangePins(List.of("far"), List.of()));
+  void twoMapsStayApartWhenThePartitionHealsAndEachLeaderNamesTheOthersServers() {
+    forkAndHeal(new Command.SetEntry("near", null, "1"), new Command.SetEntry("far", null, "1"));
 
-    assertThat(THREE.stream().filter(i -> rig.coordinators.get(i).leads())).hasSize(1);
-    assertThat(rig.coordinators.allWork()).isTrue();
-    assertThat(rig.leadersMap().registry()).containsKey("near");
-    assertThat(rig.leadersMap().pinnedWords()).containsExactly("far");
-    assertThat(servers).allMatch(server -> server.maps().current().equals(rig.leadersMap()));
+    assertThat(rig.coordinators.get(0).map().registry())
+        .containsKey("near")
+        .doesNotContainKey("far");
+    assertThat(farMap().registry()).containsKey("far").doesNotContainKey("near");
+    assertThat(servers)
+        .extracting(server -> server.maps().current().registry().containsKey("near"))
+        .containsExactly(true, true, false);
+    assertThat(forkedAt(0)).containsExactly("server-2");
+    assertThat(forkedAt(farLeader())).containsExactly("server-0", "server-1");
+    long version = farMap().version();
+    rig.world.runFor(LONG);
+    assertThat(farMap().version())
+        .as("the leaders do not pass each other for ever")
+        .isEqualTo(version);
+  }
+
+  private int farLeader() {
+    return rig.coordinators.get(1).leads() ? 1 : 2;
+  }
+
+  private ClusterMap farMap() {
+    return rig.coordinators.get(farLeader()).map();
   }
 
   @Test
-  void bothSidesChangesToOnePartOfTheMapAreKept() {
+  void theSideThatIsStoppedAndDeclaredLostJoinsTheOtherAndSavesItsCatalog() {
+    Rig.Follower router = client;
     forkAndHeal(new Command.SetEntry("near", null, "1"), new Command.SetEntry("far", null, "1"));
+    ClusterMap kept = servers.getFirst().maps().current();
+    byte[] store = stores().getFirst();
+    rig.coordinators.kill(0);
+    servers.subList(0, 2).forEach(server -> server.node().crash(false));
 
-    assertThat(rig.leadersMap().registry()).as("the merged entries").containsKeys("near", "far");
+    List.of(0, 1).forEach(server -> apply(new Command.DeclareLost(server)));
+    List<Rig.Follower> returned = List.of(rig.restart(0, kept), rig.restart(1, kept), router);
+    restart(0, store);
+    rig.world.runFor(LONG);
+
+    assertThat(rig.coordinators.allWork()).isTrue();
+    assertThat(rig.leadersMap().registry()).containsKey("far").doesNotContainKey("near");
+    assertThat(returned).allMatch(node -> node.maps().current().equals(rig.leadersMap()));
+    assertThat(forkedAt(rig.coordinators.leader())).isEmpty();
+    assertThat(rig.coordinators.disk(0).beside().values())
+        .singleElement()
+        .asString()
+        .contains("\"near\"");
+  }
+
+  @Test
+  void soDoesAServerThatOnlyThatSideKnows() {
+    forkAndHeal(new Command.SetEntry("near", null, "1"), new Command.SetEntry("far", null, "1"));
+    List.of(1, 2).forEach(rig.coordinators::kill);
+    ClusterMap far = servers.getLast().maps().current();
+    servers.getLast().node().crash(false);
+    var state = new MapState(3, MapState.Snapshot.of(far));
+    var _ = state.apply(List.of(FirstAssignment.exampleServer(3)));
+    Rig.Follower stranger = rig.restart(3, state.map());
+    rig.world.runFor(LONG);
+    assertThat(forkedAt(0)).containsExactly("server-3");
+    client = rig.client;
+
+    apply(new Command.DeclareLost(2));
+    apply(new Command.DeclareForkLost(rig.coordinators.get(0).standing().forked().getFirst()));
+    rig.world.runFor(LONG);
+
+    assertThat(rig.leadersMap().serverNamed("server-3").live()).isTrue();
+    assertThat(stranger.maps().current()).isEqualTo(rig.leadersMap());
+    assertThat(forkedAt(0)).isEmpty();
   }
 
   @Test

@@ -10,7 +10,6 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +36,25 @@ class LostMapTest extends RestorableCluster {
     }
     assertThat(rig.leadersMap().indexes()).extracting(IndexInfo::name).containsOnly(names);
     assertThat(rig.leadersMap().servers()).noneMatch(server -> kept.servers().contains(server));
+  }
+
+  /** Starts the servers, which must wait and be named, and of whose map nothing may be taken. */
+  private void assertServersWaitWith(ClusterMap kept) {
+    List<IndexInfo> before = rig.leadersMap().indexes();
+    servers = THREE.stream().map(i -> rig.restart(i, kept)).toList();
+    rig.world.runFor(LONG);
+    assertThat(servers).allMatch(server -> server.maps().current().equals(ClusterMap.EMPTY));
+    assertThat(rig.leadersMap().indexes()).isEqualTo(before);
+    assertThat(forkedAt(rig.coordinators.leader()))
+        .containsExactly("server-0", "server-1", "server-2");
+  }
+
+  /** What an operator does who chooses the servers' side of a fork. */
+  private void giveUpTheCoordinatorsMap() {
+    THREE.forEach(i -> restart(i, EMPTY));
+    rig.world.runFor(Duration.ofSeconds(4));
+    THREE.forEach(i -> rig.await(client.coordinators().declareLost(i)));
+    rig.world.runFor(LONG);
   }
 
   @Test
@@ -265,7 +283,7 @@ class LostMapTest extends RestorableCluster {
   }
 
   @Test
-  void aDeletionCountsWhicheverSideKnowsOfIt() {
+  void aDeletionOnEachSideIsAConflict() {
     create("second");
     create("third");
     List<IndexInfo> indexes = rig.leadersMap().indexes();
@@ -277,24 +295,26 @@ class LostMapTest extends RestorableCluster {
     apply(new Command.DeleteIndex(indexes.get(2).id()));
     empty.forEach(server -> server.node().crash(false));
 
-    assertServersGoOnWith(kept, "first");
+    assertServersWaitWith(kept);
   }
 
   @Test
-  void anIndexThatWasCreatedAgainUnderTheOlderMapGivesItsNameBack() {
+  void anIndexThatWasCreatedAgainUnderTheOlderMapIsAConflictThatTheServersMapCanWin() {
     List<byte[]> backup = stores();
     create("later");
     ClusterMap kept = restore(backup);
     climbPast(kept);
     createWithEmptyServers("later");
-    long id = rig.leadersMap().indexes().getLast().id();
+    assertServersWaitWith(kept);
 
-    assertServersGoOnWith(kept, "first", "later", "later-" + id);
-    assertThat(rig.leadersMap().indexes()).containsAll(kept.indexes());
+    giveUpTheCoordinatorsMap();
+
+    assertThat(rig.leadersMap().indexes()).isEqualTo(kept.indexes());
+    assertThat(servers).allMatch(server -> server.maps().current().equals(rig.leadersMap()));
+    assertThat(client.maps().current()).isEqualTo(rig.leadersMap());
   }
 
   @Test
-  @KnownBug(value = "slow-clock-gives-the-name-to-the-new-index", failsAt = "keeps its name")
   void evenIfItsRoutersClockWasSlow() {
     List<byte[]> backup = stores();
     create("later");
@@ -306,13 +326,7 @@ class LostMapTest extends RestorableCluster {
     apply(new Command.ChangeIndexes(-1, expected, backdated, Map.of(), List.of()));
     empty.forEach(server -> server.node().crash(false));
 
-    THREE.forEach(i -> rig.restart(i, kept));
-    rig.world.runFor(LONG);
-
-    assertThat(rig.leadersMap().indexes()).hasSize(3);
-    assertThat(rig.leadersMap().indexes())
-        .as("the first keeps its name")
-        .containsAll(kept.indexes());
+    assertServersWaitWith(kept);
   }
 
   @Test
@@ -323,13 +337,34 @@ class LostMapTest extends RestorableCluster {
     createWithEmptyServers("other");
     long id = kept.indexes().getLast().id();
     assertThat(rig.leadersMap().indexes().getLast().id()).isEqualTo(id);
-    Rig.Follower waiting = rig.restart(0, kept);
-    rig.world.runFor(Duration.ofSeconds(3));
-    assertThat(waiting.maps().current()).isEqualTo(ClusterMap.EMPTY);
+    assertServersWaitWith(kept);
 
-    apply(new Command.DeleteIndex(id));
+    apply(new Command.DeclareLost(0));
+    rig.world.runFor(LONG);
 
-    assertServersGoOnWith(kept, "first", "later");
+    assertThat(servers.getFirst().maps().current()).isEqualTo(rig.leadersMap());
+    assertThat(rig.leadersMap().indexes())
+        .extracting(IndexInfo::name)
+        .containsExactly("first", "other");
+    assertThat(forkedAt(rig.coordinators.leader())).containsExactly("server-1", "server-2");
+  }
+
+  @Test
+  void nothingIsTakenFromAServerThatWasDeclaredLost() {
+    ClusterMap stale = servers.getFirst().maps().current();
+    List<byte[]> backup = stores();
+    create("later");
+    ClusterMap kept = restore(backup);
+    List.of(0, 1).forEach(server -> rig.restart(server, stale));
+    rig.world.runFor(LONG);
+    apply(new Command.DeclareLost(2));
+
+    Rig.Follower lost = rig.restart(2, kept);
+    rig.world.runFor(LONG);
+
+    assertThat(rig.leadersMap().indexes()).isEqualTo(stale.indexes());
+    assertThat(lost.maps().current()).isEqualTo(rig.leadersMap());
+    assertThat(rig.leadersMap().serverNamed("server-2").live()).isTrue();
   }
 
   @Test

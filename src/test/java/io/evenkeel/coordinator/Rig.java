@@ -80,7 +80,7 @@ final class Rig {
 
   private Follower server(Command.RegisterServer self, boolean holdsGroups, ClusterMap kept) {
     SimNode node = world.boot(self.address());
-    Follower server = follower(node, MapFollower.forServer(cluster, kept, node, node));
+    Follower server = follower(node, MapFollower.forServer(cluster, self.name(), kept, node, node));
     var _ =
         Registration.start(
             self,

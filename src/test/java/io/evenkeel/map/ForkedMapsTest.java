@@ -1,255 +1,177 @@
 package io.evenkeel.map;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.evenkeel.map.MapChanges.UNSIGNED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.schema.Schema;
-import io.evenkeel.schema.json.StrictJson;
-import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two maps that have both gone on from one. */
 class ForkedMapsTest {
-  private static final ClusterMap EXAMPLE = FirstAssignment.example(3, 2, 3, 1);
-  private static final ClusterMap START = after(EXAMPLE, EXAMPLE.raising(16));
+  private static final MapChanges NEAR = new MapChanges(1);
+  private static final MapChanges FAR = new MapChanges(-1);
+  private static final ClusterMap START = MapChanges.startAt(17);
+  private static final ClusterMap BASE = NEAR.create(START, "a", "{}");
 
-  private static ClusterMap after(ClusterMap map, Command command) {
-    var state = new MapState(3, MapState.Snapshot.of(map));
-    assertThat(state.apply(List.of(command)).outcomes())
-        .allMatch(Outcome.Applied.class::isInstance);
-    return state.map();
-  }
-
-  private static ClusterMap set(ClusterMap map, String key, @Nullable String value) {
-    return after(map, new Command.SetEntry(key, map.registry().get(key), value));
-  }
-
-  private static ClusterMap grow(ClusterMap map, String field) {
-    return grow(map, field, "keyword");
-  }
-
-  private static ClusterMap grow(ClusterMap map, String field, String type) {
-    IndexInfo index = map.indexes().getFirst();
-    var added =
-        StrictJson.stored("{\"properties\": {\"%s\": {\"type\": \"%s\"}}}".formatted(field, type));
-    String grown = Schema.parse(index.definition()).withMappings(added, index.mappingVersion() + 1);
-    return after(map, new Command.UpdateIndex(index.id(), index.mappingVersion(), grown));
-  }
-
-  private static List<ClusterMap> merges(ClusterMap one, ClusterMap other) {
-    assertThat(MapMerger.covers(one.withVersion(1_000), other)).isFalse();
-    assertThat(MapMerger.covers(other.withVersion(1_000), one)).isFalse();
-    List<ClusterMap> merges = List.of(MapMerger.merge(one, other), MapMerger.merge(other, one));
-    assertThat(merges)
-        .allMatch(each -> MapMerger.covers(each, one) && MapMerger.covers(each, other));
-    return merges;
-  }
-
-  @Test
-  void aMappingThatBothChangedLosesNoField() {
-    ClusterMap base = withAnIndex();
-    ClusterMap lost = grow(base, "job.pay");
-    byte[] listing = "{\"job\": {\"pay\": \"high\"}}".getBytes(UTF_8);
-
-    for (ClusterMap merged : merges(lost, grow(grow(base, "job.city"), "zip"))) {
-      Schema schema = Schema.parse(merged.indexes().getFirst().definition());
-      assertThat(List.of("job.pay", "job.city", "zip")).allMatch(schema::has);
-      assertThat(schema.wordHashes(listing, 2)).containsExactly(schema.keyOf("job.pay=high"));
+  /** Neither covers the other, and a coordinator that is told to merge them changes nothing. */
+  private static void assertConflict(ClusterMap one, ClusterMap other) {
+    for (List<ClusterMap> pair : List.of(List.of(one, other), List.of(other, one))) {
+      ClusterMap map = pair.getFirst().withVersion(10_000);
+      assertThat(MapMerger.covers(map, pair.getLast())).isFalse();
+      assertThat(MapMerger.conflict(map, pair.getLast())).contains("forked");
+      var state = new MapState(3, MapState.Snapshot.of(map));
+      assertThat(state.apply(List.of(new Command.Merge(pair.getLast()))).outcomes())
+          .allMatch(Outcome.Rejected.class::isInstance);
+      assertThat(state.map()).isEqualTo(map);
     }
   }
 
-  @Test
-  @KnownBug(value = "k8-rare-losses", failsAt = "the other side's words")
-  void aFieldThatTheyGaveDifferentTypesLosesNoValue() {
-    ClusterMap base = withAnIndex();
-    byte[] listing = "{\"pay\": \"high\"}".getBytes(UTF_8);
-
-    ClusterMap merged = MapMerger.merge(grow(base, "pay"), grow(grow(base, "pay", "long"), "zip"));
-
-    Schema schema = Schema.parse(merged.indexes().getFirst().definition());
-    assertThat(schema.wordHashes(listing, 2)).as("the other side's words").isNotEmpty();
+  private static void assertTakenWhole(ClusterMap heir, ClusterMap ancestor) {
+    ClusterMap climbed = ancestor.withVersion(heir.version() + 1);
+    assertThat(MapMerger.conflict(climbed, heir)).isNull();
+    assertThat(MapMerger.covers(climbed, heir)).isFalse();
+    assertThat(MapMerger.fingerprint(climbed)).isNotEqualTo(MapMerger.fingerprint(heir));
+    assertThat(List.of(MapMerger.merge(climbed, heir), MapMerger.merge(heir, climbed)))
+        .containsOnly(heir.withVersion(climbed.version()))
+        .allMatch(each -> MapMerger.covers(each, heir) && MapMerger.covers(each, climbed));
   }
 
   @Test
-  void eachSidesAdditionsAndRemovalsHold() {
-    ClusterMap base =
-        after(
-            set(set(START, "a", "1"), "b", "1"),
-            new Command.ChangePins(List.of("cook"), List.of()));
-    ClusterMap one =
-        after(
-            set(set(base, "a", null), "c", "1"),
-            new Command.ChangePins(List.of("nurse"), List.of("cook")));
-    ClusterMap other =
-        after(set(base, "b", "2"), new Command.ChangePins(List.of("driver"), List.of()));
-
-    for (ClusterMap merged : merges(one, other)) {
-      assertThat(merged.registry()).doesNotContainKey("a").containsEntry("b", "2").containsKey("c");
-      assertThat(merged.pinnedWords()).containsExactly("driver", "nurse");
-    }
+  void aFieldThatTheyGaveDifferentTypesIsAConflict() {
+    assertConflict(
+        NEAR.grow(BASE, "pay", "keyword"), FAR.grow(FAR.grow(BASE, "pay", "long"), "zip", "long"));
   }
 
   @Test
-  void aMapCoversAllItsAncestorsThoughItForgetsOldRemovals() {
-    var random = new Random(1);
-    var maps = new ArrayList<>(List.of(START));
-    for (int i = 0; i < 2_000; i++) {
-      maps.add(set(maps.getLast(), "job-" + i, "running"));
-      maps.add(set(maps.getLast(), "job-" + (i - 5), null));
-      maps.add(
-          set(
-              maps.getLast(),
-              "template-" + random.nextInt(50),
-              random.nextBoolean() ? null : "v" + i));
-    }
-
-    assertThat(maps).allMatch(each -> MapMerger.covers(maps.getLast(), each));
-    assertThat(maps.getLast().registry().toString().length()).isLessThan(8_000);
-  }
-
-  @Test
-  @KnownBug(value = "declared-lost-behind-a-complete-partition", failsAt = "the merged entries")
-  void manyRemovalsOnOneSideUndoNothingOfTheOther() {
+  void soAreManyRemovalsOnOneSideAndOneEntryOnTheOther() {
     ClusterMap busy = START;
     for (int i = 0; i < 300; i++) {
-      busy = set(set(busy, "job-" + i, "running"), "job-" + i, null);
+      busy = NEAR.set(NEAR.set(busy, "job-" + i, "running"), "job-" + i, null);
     }
 
-    ClusterMap merged = MapMerger.merge(busy, set(START, "template", "1"));
-
-    assertThat(merged.registry()).as("the merged entries").containsKey("template");
+    assertConflict(busy, FAR.set(START, "template", "1"));
   }
 
   @Test
-  void bothSidesAliasesAreKept() {
-    ClusterMap base = withAnIndex();
+  void soIsEachSidesFirstIndexOfAnAlias() {
+    String shared = "{\"jobs\": {}}";
 
-    ClusterMap merged = MapMerger.merge(alias(base, "near"), alias(base, "far"));
-
-    assertThat(Schema.parse(merged.indexes().getFirst().definition()).aliasNames())
-        .as("the merged aliases")
-        .contains("near", "far");
+    assertConflict(
+        NEAR.create(START, "b", shared), FAR.create(FAR.set(START, "template", "1"), "c", shared));
   }
 
   @Test
-  void aRemovedAliasStaysRemovedAndEachSidesSettingsHold() {
-    ClusterMap base = alias(withAnIndex(), "old");
-    ClusterMap one = configure(alias(base, "new"), "{\"max_result_window\": 7}");
-    ClusterMap other =
-        configure(grow(grow(base, "zip"), "pay"), "{\"search.default_pipeline\": \"clean\"}");
+  void soAreAliasesSettingsAndPinsThatBothChanged() {
+    assertConflict(NEAR.alias(BASE, "near"), FAR.alias(BASE, "far"));
+    assertConflict(
+        NEAR.configure(BASE, "max_result_window", 7),
+        FAR.after(BASE, new Command.ChangePins(List.of("cook"), List.of())));
+  }
 
-    for (ClusterMap merged : merges(one, other)) {
-      String definition = merged.indexes().getFirst().definition();
-      assertThat(Schema.parse(definition).aliasNames()).containsExactly("new");
-      assertThat(definition).contains("max_result_window", "clean", "zip");
+  @Test
+  void soIsTheDeletionOfAnIndexThatTheOtherSideUses() {
+    assertConflict(
+        NEAR.after(BASE, new Command.DeleteIndex(BASE.indexes().getFirst().id())),
+        FAR.grow(BASE, "pay", "long"));
+  }
+
+  @Test
+  void soAreTwoClustersWithoutAFoundingOnceBothHaveChanged() {
+    assertThat(START.lineage().founding()).isZero();
+
+    assertConflict(NEAR.create(START, "a", "{}"), FAR.create(START.withVersion(50), "b", "{}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void evictionsForkTheMapOnlyWhileACoordinatorIsMissing(boolean missing) {
+    var sides = new ArrayList<ClusterMap>();
+    for (int side = 0; side < 2; side++) {
+      Group group = BASE.group(0);
+      List<Replica> left = group.inSync().subList(side, side + 2);
+      var eviction =
+          new Command.ChangeGroup(0, group.epoch(), left.getFirst().server(), left, false);
+      var state = new MapState(3, MapState.Snapshot.of(BASE));
+      var _ = state.apply(List.of(eviction, new Command.Sign(side + 1, missing)));
+      sides.add(state.map());
+    }
+
+    if (missing) {
+      assertConflict(sides.getFirst(), sides.getLast());
+    } else {
+      assertThat(sides).allMatch(each -> each.registry().equals(BASE.registry()));
     }
   }
 
   @Test
-  void aMapCoversAllItsAncestorsThoughItForgetsOldChangesOfAliases() {
+  void aMapIsTakenWholeOverEachOfItsAncestorsOfAnyLevel() {
     var random = new Random(1);
-    var maps = new ArrayList<>(List.of(withAnIndex()));
-    for (int i = 0; i < 1_000; i++) {
-      maps.add(alias(maps.getLast(), "alias-" + random.nextInt(500)));
+    ClusterMap first = FirstAssignment.example(3, 2, 3, 1);
+    var maps = new ArrayList<>(List.of(UNSIGNED.create(first, "a", "{}")));
+    for (int i = 0; i < 300; i++) {
+      ClusterMap last = maps.getLast();
+      var leader = last.featureLevel() < 17 ? UNSIGNED : new MapChanges(1 + i / 7);
+      maps.add(
+          i == 50 || i == 100
+              ? leader.after(last, last.raising(last.featureLevel() + 1))
+              : switch (random.nextInt(4)) {
+                case 0 -> leader.set(last, "key-" + random.nextInt(5), "v" + i);
+                case 1 -> leader.alias(last, "alias-" + i);
+                case 2 -> leader.grow(last, "field" + i, "long");
+                default -> leader.after(last, new Command.ChangePins(List.of("w" + i), List.of()));
+              });
     }
 
-    assertThat(maps).allMatch(each -> MapMerger.covers(maps.getLast(), each));
-    assertThat(maps.getLast().registry().toString().length()).isLessThan(8_000);
-  }
-
-  @Test
-  void anAliasThatBothMovedNamesOneIndex() {
-    ClusterMap base = create(create(create(START, "a", "{\"jobs\": {}}"), "b", "{}"), "c", "{}");
-    ClusterMap other = move(base, "c");
-
-    for (ClusterMap merged : merges(move(base, "b"), other)) {
-      assertThat(namedByJobs(merged)).singleElement().isIn("b", "c");
-      assertThat(namedByJobs(MapMerger.merge(merged, other))).isEqualTo(namedByJobs(merged));
-    }
-  }
-
-  @Test
-  void anAliasThatBothRolledOverHasOneWriteIndex() {
-    ClusterMap base = create(START, "a", "{\"jobs\": {}}");
-    String written = "{\"jobs\": {\"is_write_index\": true}}";
-    ClusterMap later = create(set(base, "template", "1"), "c", written);
-
-    for (ClusterMap merged : merges(create(base, "b", written), later)) {
-      assertThat(namedByJobs(merged)).containsExactly("a", "c");
-    }
-  }
-
-  @Test
-  void eachSidesNewIndexStaysInASharedAlias() {
-    String shared = "{\"jobs\": {}}";
-    ClusterMap base = create(START, "a", shared);
-    ClusterMap later = create(set(base, "template", "1"), "c", shared);
-
-    for (ClusterMap merged : merges(create(base, "b", shared), later)) {
-      assertThat(namedByJobs(merged)).containsExactly("a", "b", "c");
-    }
-  }
-
-  @Test
-  @KnownBug(value = "merge-drops-a-templates-alias", failsAt = "each side's first")
-  void evenIfItIsTheFirst() {
-    String shared = "{\"jobs\": {}}";
-    ClusterMap later = create(set(START, "template", "1"), "c", shared);
-
-    ClusterMap merged = MapMerger.merge(create(START, "b", shared), later);
-
-    assertThat(namedByJobs(merged)).as("each side's first").containsExactly("b", "c");
-  }
-
-  private static List<String> namedByJobs(ClusterMap map) {
-    return map.indexes().stream()
-        .filter(index -> Schema.parse(index.definition()).aliases().has("jobs"))
-        .map(IndexInfo::name)
-        .toList();
-  }
-
-  private static ClusterMap move(ClusterMap map, String to) {
-    ClusterMap moved = map;
-    for (IndexInfo index : map.indexes()) {
-      var aliases = StrictJson.newObject();
-      if (index.name().equals(to)) {
-        aliases.putObject("jobs");
+    for (int heir = 101; heir < maps.size(); heir += 33) {
+      for (ClusterMap ancestor : maps.subList(0, heir)) {
+        assertTakenWhole(maps.get(heir), ancestor);
       }
-      String changed = Schema.parse(index.definition()).withAliases(aliases);
-      moved = after(moved, new Command.UpdateIndex(index.id(), index.mappingVersion(), changed));
     }
-    return moved;
   }
 
-  private static ClusterMap create(ClusterMap map, String name, String aliases) {
-    String definition =
-        Schema.parse(Schema.define("{}".getBytes(UTF_8)))
-            .withAliases(StrictJson.stored(aliases).deepCopy());
-    var index = new Command.ChangeIndexes.NewIndex(name, definition, 1);
-    var expected = IndexInfo.mappingVersions(map.indexes());
-    return after(map, new Command.ChangeIndexes(1, expected, index, Map.of(), List.of()));
+  @Test
+  void aSideThatStayedAtLevel16AndChangedLaterIsNoAncestor() {
+    ClusterMap base = UNSIGNED.create(MapChanges.startAt(16), "a", "{}");
+    ClusterMap raised = NEAR.set(UNSIGNED.after(base, base.raising(17)), "near", "1");
+
+    assertConflict(raised, UNSIGNED.set(base, "far", "1"));
+    assertConflict(raised, UNSIGNED.grow(base, "pay", "long"));
+    assertConflict(raised, UNSIGNED.create(base, "b", "{}"));
   }
 
-  private static ClusterMap withAnIndex() {
-    return after(START, new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 1, 1));
+  @Test
+  void theHistoryIsBoundedAndWhatItHasForgottenIsAConflict() {
+    ClusterMap map = BASE;
+    ClusterMap recent = BASE;
+    for (int leader = 2; leader < 2_000; leader++) {
+      map = new MapChanges(leader * 0x9e3779b97f4a7c15L).set(map, "key", "v" + leader);
+      recent = leader == 1_000 ? map : recent;
+    }
+
+    assertThat(map.registry().toString().length()).isLessThan(20_000);
+    assertTakenWhole(map, recent);
+    assertConflict(map, BASE);
   }
 
-  private static ClusterMap configure(ClusterMap map, String settings) {
-    IndexInfo index = map.indexes().getFirst();
-    String changed = Schema.parse(index.definition()).withSettings(StrictJson.stored(settings));
-    return after(map, new Command.UpdateIndex(index.id(), index.mappingVersion(), changed));
+  @Test
+  void aLostServersMapIsAForkIfItKnowsAnythingMore() {
+    ClusterMap lost = NEAR.after(BASE, new Command.DeclareLost(0));
+    ClusterMap further = FAR.set(BASE, "far", "1");
+    ClusterMap returned = FAR.set(FAR.after(lost, rejoining(0)), "far", "1");
+
+    assertThat(MapMerger.disowns(lost, further, "server-0")).isTrue();
+    assertThat(MapMerger.isFork(lost, further, "server-1")).isFalse();
+    assertThat(MapMerger.isFork(lost, BASE.withVersion(1_000), "server-0")).isFalse();
+    assertThat(MapMerger.isFork(lost, returned, "server-0")).isFalse();
   }
 
-  private static ClusterMap alias(ClusterMap map, String name) {
-    IndexInfo index = map.indexes().getFirst();
-    var aliases = StrictJson.newObject();
-    aliases.putObject(name);
-    String changed = Schema.parse(index.definition()).withAliases(aliases);
-    return after(map, new Command.UpdateIndex(index.id(), index.mappingVersion(), changed));
+  private static Command rejoining(int server) {
+    Command.RegisterServer first = FirstAssignment.exampleServer(server);
+    return new Command.RegisterServer(
+        first.name(), first.address(), first.machine(), first.zone(), first.bootId() + 1);
   }
 }

@@ -83,7 +83,8 @@ class LeftoversTest {
             store,
             data,
             "server-0",
-            (server, _) -> new ScanPage(server.id() == 1 ? List.of(listing) : List.of(), null));
+            (server, _) -> new ScanPage(server.id() == 1 ? List.of(listing) : List.of(), null),
+            false);
     assertThat(leftovers.compare(state.map())).isTrue();
     assertThat(leftovers.foundAny()).isFalse();
 
@@ -117,6 +118,63 @@ class LeftoversTest {
     }
 
     assertThat(data.toFile().list()).containsExactly("records");
+  }
+
+  @Test
+  void afterAForkEveryListingThatDiffersIsSetAsideWhateverItsTerm() throws IOException {
+    write("same", 1, 2);
+    write("only-here", 1, 3);
+    fork(new Command.SetEntry("near", null, "1"));
+    var page = new ScanPage(List.of(theirs("a", "{\"pay\":1}"), theirs("same", "{}")), null);
+
+    assertThat(compareWith((_, _) -> page))
+        .containsExactlyInAnyOrder(lineOf("a", 1), lineOf("only-here", 1));
+    assertThat(
+            data.resolve("unconfirmed/index-" + listing.indexId() + "-group-0-1-1-contested.jsonl"))
+        .hasContent(lineOf("a", 1));
+    assertThat(store.groups()).as("copies of the other history").isEmpty();
+    assertThat(new KeptMap(store).read("server-0")).isEqualTo(state.map());
+  }
+
+  @Test
+  void soIsAnIndexThatTheMapLacksWithTheCatalogEvenAfterARestart() throws IOException {
+    ClusterMap fork = fork(new Command.DeleteIndex(listing.indexId()));
+    try (OldCopies old = oldCopies(SILENT)) {
+      old.compareOrKeep(store, state.map());
+    }
+
+    assertThat(compareWith(SILENT)).containsExactly(lineOf("a", 1));
+    assertThat(data.resolve("unconfirmed/catalog-" + fork.version() + ".json"))
+        .content()
+        .contains("\"jobs\"", "\"far\"");
+  }
+
+  /** The cluster's map takes that command, and the one that is kept and returned takes another. */
+  private ClusterMap fork(Command near) {
+    ClusterMap kept = new KeptMap(store).read("server-0");
+    var far = new MapState(2, MapState.Snapshot.of(kept));
+    var _ = far.apply(List.of(kept.raising(17)));
+    var _ = far.apply(List.of(new Command.SetEntry("far", null, "1")));
+    new KeptMap(store).write("server-0", far.map());
+    store.sync().join();
+    apply(state.map().raising(17));
+    apply(near);
+    return far.map();
+  }
+
+  /** A listing of a later term and a higher version. */
+  private Listing theirs(String id, String source) {
+    return new Listing(
+        listing.indexId(),
+        Hashes.of(id),
+        id,
+        source.getBytes(UTF_8),
+        5,
+        false,
+        9,
+        9,
+        1,
+        Owner.of(1));
   }
 
   @Test
@@ -243,15 +301,19 @@ class LeftoversTest {
     return "{\"_id\":\"" + id + "\",\"_version\":" + version + ",\"_source\":{}}";
   }
 
-  /** Gives the lines that are set aside. */
   private List<String> compareWithAnEmptyGroup() throws IOException {
-    try (OldCopies old = oldCopies(EMPTY)) {
+    return compareWith(EMPTY);
+  }
+
+  /** Gives the listings that are set aside. */
+  private List<String> compareWith(Leftovers.Servers servers) throws IOException {
+    try (OldCopies old = oldCopies(servers)) {
       old.compareOrKeep(store, state.map());
       assertThat(old.compareKept(state.map())).isTrue();
     }
     var lines = new ArrayList<String>();
     try (var files =
-        Files.newDirectoryStream(Files.createDirectories(data.resolve("unconfirmed")))) {
+        Files.newDirectoryStream(Files.createDirectories(data.resolve("unconfirmed")), "index-*")) {
       for (Path file : files) {
         lines.addAll(Files.readAllLines(file));
       }

@@ -5,13 +5,17 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** A coordinator's file in memory, which can lose what was not synced. */
 public final class SimDisk implements DurableFile {
   private final ByteArrayOutputStream contents = new ByteArrayOutputStream();
+  private final Map<String, String> beside = new TreeMap<>();
   private int syncedBytes;
   private boolean full;
 
@@ -73,6 +77,17 @@ public final class SimDisk implements DurableFile {
   public void replace(byte[] bytes) {
     failIfFull();
     restore(bytes);
+  }
+
+  @Override
+  public void saveBeside(String name, byte[] bytes) {
+    failIfFull();
+    beside.put(name, new String(bytes, StandardCharsets.UTF_8));
+  }
+
+  /** The files that were saved beside it, by name. */
+  public Map<String, String> beside() {
+    return beside;
   }
 
   @Override

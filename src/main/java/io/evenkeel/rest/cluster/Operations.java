@@ -23,6 +23,7 @@ import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -102,12 +103,37 @@ public final class Operations {
         return RestResponse.ok(body.putPOJO("coordinators", standings));
       }
     }
+    Optional<ServerInfo> forked = forked(node);
+    if (forked.isPresent()) {
+      coordination.apply(new Command.DeclareForkLost(forked.get()), request.permit());
+      return RestResponse.ok(body);
+    }
     // The coordinators may confirm no map until this very server is given up.
     ServerInfo server =
         server(node, coordination.latest().exceptionally(_ -> coordination.map()).join());
     refuseIfFound(node, lossCheck().findsServer(server).join());
     coordination.apply(new Command.DeclareLost(server.id()), request.permit());
     return RestResponse.ok(body);
+  }
+
+  /**
+   * A server that has a fork takes no part in this cluster, so it may be running. While two lead,
+   * the order could reach the one whose own server it is.
+   */
+  private Optional<ServerInfo> forked(String name) {
+    List<Standing> leaders =
+        coordinators.standings().join().stream().filter(Standing::leads).toList();
+    Optional<ServerInfo> found =
+        leaders.stream()
+            .flatMap(leader -> leader.forked().stream())
+            .filter(server -> server.name().equals(name))
+            .findAny();
+    if (found.isPresent() && leaders.size() > 1) {
+      throw ApiException.badRequest(
+          "each of %s leads. Stop the coordinators of the side that you give up first"
+              .formatted(Health.names(leaders.stream().map(Standing::name).toList())));
+    }
+    return found;
   }
 
   private LossCheck lossCheck() {

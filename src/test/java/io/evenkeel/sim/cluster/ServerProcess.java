@@ -4,6 +4,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapFollower;
+import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.Registration;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
@@ -48,7 +49,7 @@ final class ServerProcess {
     bootId = cluster.random().nextLong();
     ClusterMap kept =
         new KeptMap(new RecordStore(disk.mount(node), "simulated")).read(address.host());
-    maps = MapFollower.forServer(cluster.config, kept, node, node.network());
+    maps = MapFollower.forServer(cluster.config, address.host(), kept, node, node.network());
     maps.subscribe(Runnable::run, cluster.maps::saw);
     var coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
     var self =
@@ -65,7 +66,15 @@ final class ServerProcess {
                 this::commits,
                 () -> disk.spaceToGrow(),
                 () -> run != null && run.replication().isStuck())
-            .thenAccept(replica -> booted.execute(() -> run = join(replica, coordinators)));
+            .thenAccept(
+                replica ->
+                    booted.execute(
+                        () -> {
+                          if (MapMerger.disowns(maps.current(), kept, address.host())) {
+                            disk = new MemoryDisk();
+                          }
+                          run = join(replica, coordinators);
+                        }));
   }
 
   private SimServer join(Replica self, RemoteCoordinators coordinators) {

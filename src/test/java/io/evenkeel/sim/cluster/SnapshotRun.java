@@ -42,7 +42,7 @@ class SnapshotRun extends SeededRun {
   private static final int IDS = 200;
   private static final int MOST_RESTORES = 4;
   private static final Set<String> LASTING_ENTRIES =
-      Set.of("change-dates", "feature-level", "founded/r", "job/LOG/r/", "repository/r");
+      Set.of("history", "feature-level", "founded/r", "job/LOG/r/", "repository/r");
 
   /** Each id's version at a time. A tombstone's is negative. */
   private record State(long millis, Map<String, Integer> versions) {}

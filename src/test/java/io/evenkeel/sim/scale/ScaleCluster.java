@@ -208,7 +208,8 @@ final class ScaleCluster {
     Machine machine = serverMachines.getLast();
     var address = new Address("server-" + number, 1);
     Booted own = boot(address, machine, (int) Math.ceil(settings.cores), "replication");
-    var maps = MapFollower.forServer(config, ClusterMap.EMPTY, own.loop, own.network);
+    var maps =
+        MapFollower.forServer(config, address.host(), ClusterMap.EMPTY, own.loop, own.network);
     var remote = new RemoteCoordinators(config, maps, own.loop, own.calls);
     var self =
         new Command.RegisterServer(
