@@ -31,6 +31,17 @@ Resumed servers are the same runs, so nothing restarts. But their connections br
 A run that has been in sync since such a commit's epoch, and whose log ends before it, marks its copy untrusted and tells its peers.
 Ending the run instead was dropped: its peers would go on in a later epoch, which outranks the lost commit.
 
+At first requests did not wait for the reminder, so they got old answers for about 0.25 s, and a write could carry a log past the lost position. Now a router's network holds them.
+
+| Choice | Why |
+|---|---|
+| Hold requests, and not ignore answers | An answer made before the reminder can arrive after it, on another connection. And every ordinary break would cost a timeout in place of a round trip. |
+| The server's peers are held too, once for each break | A router that only writes has connections only to leaders, and would see no break of the others. |
+| A reminder takes the same detour as the request | Otherwise a cut link would stop the writes that now get round it. |
+| Only reads, writes and searches are held | Health must still hear from a server that cannot open its store. |
+| A relay goes by its own commits | If each router asked a doubted server's whole range itself, every crash would multiply those servers' frames just when they cover for it. |
+| No position in every request | It would close the gap for relays, and for a break that is noticed late, but every frame would carry one for each group. |
+
 ## No false alarm
 
 | Case | Why it passes |

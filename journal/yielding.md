@@ -121,7 +121,7 @@ Pacing stays for moves and copies, because those run on the threads that writes 
 | The indexer, for a fold, when deltas are full | Real, by reading the code. A full delta's fold keeps its priority, and never queues behind the others. |
 | A restarted store, whose threads would inherit the priority of the check that found the damage | Real, likewise. Failures are passed on by an ordinary thread. |
 | Every thread, at a safepoint | The longest of 979 took 23 ms to reach. |
-| Writes, for a flush | Nice 10 keeps a tenth of a core. That is why it is not 19, or the idle class. |
+| Writes, for a flush | Nice 10 keeps a tenth of a core. That is why it is not 19, or the idle class. It was [not enough](rocksdb-assumptions.md#flushes-and-short-compactions-cannot-wait). |
 | Writes, in an overload | Offered 14,000 searches and 300 writes a second, no answer was partial or stale, and write p99 was 0.4 s. The servers were only 75% busy, so this is weak evidence. |
 | A cold server's searches, for the compiler | It keeps its priority until it has been quiet for 5 s after 100,000 searches. |
 

@@ -1,6 +1,6 @@
 # Later writes are lost when every copy comes back from an older disk
 
-Status: partly fixed
+Status: fixed, but for an assumption
 Kind: lost data
 
 **Found by** the manual, which admits it.
@@ -12,11 +12,13 @@ Kind: lost data
 **Fix.** The loss is noticed, and the group waits for a newer disk or an operator. Routers remember the commits that they have seen, and [are asked](../noticing-rollbacks.md#routers-as-witnesses) before a group restarts.
 The test also showed that routers kept a lost map if the whole cluster was put back within a few seconds, since they had never been out of touch. Word from a node that is behind no longer counts as touch.
 
-**What is left.** If the routers that acknowledged the writes are gone too, and the coordinators had not heard, nothing differs from a run without those writes, which must go on.
-Servers that resume from images of their memory are [reminded](../noticing-rollbacks.md#images-of-memory), but answer until then, and new writes can carry a log past the lost position first. Closing that would take a position in every read and search.
+Servers that resume from images of their memory answered, and took writes, until a router's reminder reached them. After a broken connection a router now [asks nothing until its reminder is answered](../noticing-rollbacks.md#images-of-memory).
+
+**The assumption.** Some witness of a write is left, and can be asked. In one run a write is acknowledged, and all that knew of it is put back. In another the power fails just before the write. Every disk is the same, and the second run must go on, so no fix is possible.
+A router or relay that saw no later commit of a resumed server is in the same position, until a witness has reminded that server.
 
 A group that goes on from an older copy [searches all of it](orphans-after-rollback.md), a damaged copy that is ahead [stops an older one from winning](three-bad-bytes.md), and an older map [erases nothing](old-map-erases-index.md).
 
-**Test.** `RollbackTest.writesThatOnlyRoutersKnowOfAreMissedAloudAndOnce`, which stops the servers at the instant of the write. `ResumedServersTest` gives the witnesses later commits; no real image was resumed. Each class has a `@KnownBug` for what is left.
+**Test.** `RollbackTest.writesThatOnlyRoutersKnowOfAreMissedAloudAndOnce`, which stops the servers at the instant of the write. `ResumedServersTest` gives the witnesses later commits; no real image was resumed.
 
 **Cost.** Some 20 bytes in each acknowledgement, and a message of feature level 16. A group's restart takes one more round trip and log entry, 1 s more if a router is frozen, and waits until the leading coordinator has run for 2 s.

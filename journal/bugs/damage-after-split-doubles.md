@@ -14,4 +14,9 @@ So a rescue now offers each listing that it reads to every flawed copy whose ran
 
 **Test.** `GroupSplitTest.damageJustBeforeASplitLeavesEachListingInItsOwnHalf`. With only the first half of the fix, it failed for listings that the child had lost.
 
-**Cost.** None. A store that an earlier release recovered in this way keeps its extra rows, since its index agrees with it.
+**Stores that were already doubled.** Each new leader of a group that has split looks before and after its range, which is two seeks an index. It sets aside what it finds, and logs the removal, from feature level 17 on.
+Dropping the rows when a store opens was simpler, but members would differ during an upgrade, and an old leader's move of such a row would condemn the store that lacked it. The scrub would have taken hours to reach them.
+A search index removes by id, so it also loses the true listing if the server has both groups. It then checks that group against its store.
+
+The tests are `SplitsTest.listingsThatARescueLeftInTheWrongHalfAreSetAside` and `SplitIndexTest.aListingStaysWhenTheOtherHalfForgetsAStrayCopyOfIt`.
+A real cluster that `2e4dda70` had doubled counted 666 of 600 listings after the upgrade, 600 some 10 s later, and none once all were deleted.
