@@ -1,7 +1,7 @@
 # Edits and deletes freed no disk
 
 Status: fixed
-Kind: refusal
+Kind: other
 
 **Found by** a review of what the code assumes of RocksDB.
 

@@ -1,6 +1,6 @@
 # Rare losses on damaged disks and old maps
 
-Status: partly fixed
+Status: fixed, but for an assumption
 Kind: lost data
 
 **Found by** a review of the manual and this journal. Each takes several faults together.
@@ -17,7 +17,7 @@ Kind: lost data
 
 **An attempt that was undone.** A record's CRC can correct one byte, and did so at every place. But wider damage then passes for one byte in 1 of 500 full records, and the rescue would give wrong listings in silence, where it now reports a loss.
 
-**What is left.**
-- A bad record still costs a listing that crosses either of its ends, and its writes that had yet to be applied.
+**The assumption.** Some copy of a write can be read. A bad record in the last copy's log still costs a listing that crosses either of its ends, and its writes that had yet to be applied.
+No fix is possible: two runs can write different listings, and the same damage then leave the same bytes. The loss is reported, and the group waits for an operator.
 
 From feature level 17, [forks are never merged](../forked-maps.md). That ended two more: a field that two forks gave different types had one of them (`ForkedMapsTest.aFieldThatTheyGaveDifferentTypesIsAConflict`), and two early clusters could be merged. Those are told apart once both have changed at level 17.

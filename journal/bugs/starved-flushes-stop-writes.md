@@ -1,7 +1,7 @@
 # Busy cores stopped a server's writes for 10 s or more
 
 Status: fixed
-Kind: stall
+Kind: crash or hang
 
 **Found by** a review of what the code assumes of RocksDB.
 
