@@ -19,7 +19,8 @@ Java turns only some reads of an unreadable page into exceptions, and a vector's
 | When memory runs out | Chosen? |
 |---|---|
 | Close the index at the first fold that does not fit | No. Servers fill at the same pace, so all would close together, and no one could cover |
-| Let the fold wait, and then the writes | Yes. Searches stay whole, and a full disk already works so |
+| Let the fold wait, and close the index once deltas pile up | Yes. With 32 MiB for copies on each of three servers, health was yellow by 44,000 listings, and searches were whole at 99,000. By 120,000 they got a 503 |
+| Stop the writes instead of closing | No. One short server would stop its groups' writes, though two others could cover, and it cannot see whether they can |
 | Close an open index when another process takes the memory | No. That is a sure outage to avoid a possible one, and a server that Linux ends is covered like any other |
 | Keep a tenth of the memory free, as when mapping | No. A machine of 128 GiB would refuse with 12 GiB free. The reserve is 256 MiB |
 

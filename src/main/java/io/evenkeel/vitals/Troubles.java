@@ -44,7 +44,7 @@ public record Troubles(
         ? health
         : health.with(
             Health.Status.YELLOW,
-            "The search index does not fit in memory on %s. Other servers answer where it is closed, and writes may wait. Add memory, or start the servers with -Devenkeel.mapIndex=true."
+            "The search index does not fit in memory on %s. It is closed there, or will be if writes go on, and only other servers can then answer. Add memory, or start the servers with -Devenkeel.mapIndex=true."
                 .formatted(shortOfMemory));
   }
 

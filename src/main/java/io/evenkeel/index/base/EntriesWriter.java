@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Extents;
 import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Slots;
 import java.io.IOException;
@@ -57,7 +58,7 @@ final class EntriesWriter implements AutoCloseable {
     sightedSlots = new int[norms.length];
     sightedDetails = new int[norms.length];
     int bytes = WRITTEN_AT_ONCE + Math.min(MOST_ENTRY_BYTES, (64 << 10) + 4 * norms.length);
-    buffer = arena.allocate(bytes, 64);
+    buffer = Extents.add(arena.allocate(bytes, 64), arena);
     for (int i = 0; i < usualPeaks.length; i++) {
       usualPeaks[i] = (byte) peak(i >>> Byte.SIZE, (byte) i);
     }

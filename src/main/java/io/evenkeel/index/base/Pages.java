@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.evenkeel.index.segment.Extents;
 import io.evenkeel.runtime.Libc;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -69,6 +70,7 @@ final class Pages {
       throw new IOException(bytes + " bytes of the index cannot be mapped");
     }
     MemorySegment pages = MemorySegment.ofAddress(address).reinterpret(bytes);
+    Extents.add(address, bytes);
     HugePages.advise(pages);
     return pages;
   }
@@ -79,12 +81,14 @@ final class Pages {
    */
   static boolean move(MemorySegment from, MemorySegment onto) {
     long bytes = onto.byteSize();
+    Extents.remove(from.address());
     return (long)
             Libc.call(MREMAP, from.address(), bytes, bytes, MREMAP_MAYMOVE_FIXED, onto.address())
         != MAP_FAILED;
   }
 
   static void free(MemorySegment pages) {
+    Extents.remove(pages.address());
     Libc.call(MUNMAP, pages.address(), pages.byteSize());
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.index.kernel;
 
+import io.evenkeel.index.segment.Extents;
 import io.evenkeel.index.segment.Memory;
 import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
@@ -37,7 +38,7 @@ public final class JavaProbe {
   /** Throws a {@link CommandException} that says what is lacking. */
   public static void check() {
     try (Arena arena = Arena.ofConfined()) {
-      long address = arena.allocate(Long.BYTES).address();
+      long address = Extents.add(arena.allocate(Long.BYTES), arena).address();
       Memory.put64(address, Memory.i64(address));
     } catch (LinkageError | InternalError e) {
       throw lacking("memory access by sun.misc.Unsafe", "--sun-misc-unsafe-memory-access=allow", e);

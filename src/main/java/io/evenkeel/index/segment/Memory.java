@@ -44,6 +44,10 @@ public final class Memory {
     }
   }
 
+  private static long checked(long address, int bytes) {
+    return Extents.CHECKED ? Extents.checked(address, bytes) : address;
+  }
+
   /** The number in the first bytes of an int that was read, whose last bits are unused. */
   public static int first(int read, int unusedBits) {
     return LITTLE_ENDIAN ? read & (-1 >>> unusedBits) : read >>> unusedBits;
@@ -51,7 +55,7 @@ public final class Memory {
 
   public static int u8(long address) {
     try {
-      return (byte) GET_BYTE.invokeExact(address) & 0xFF;
+      return (byte) GET_BYTE.invokeExact(checked(address, Byte.BYTES)) & 0xFF;
     } catch (Throwable e) {
       throw unreadable(e);
     }
@@ -59,7 +63,7 @@ public final class Memory {
 
   public static int u16(long address) {
     try {
-      return (char) GET_CHAR.invokeExact(address);
+      return (char) GET_CHAR.invokeExact(checked(address, Character.BYTES));
     } catch (Throwable e) {
       throw unreadable(e);
     }
@@ -67,7 +71,7 @@ public final class Memory {
 
   public static int i32(long address) {
     try {
-      return (int) GET_INT.invokeExact(address);
+      return (int) GET_INT.invokeExact(checked(address, Integer.BYTES));
     } catch (Throwable e) {
       throw unreadable(e);
     }
@@ -75,7 +79,7 @@ public final class Memory {
 
   public static long i64(long address) {
     try {
-      return (long) GET_LONG.invokeExact(address);
+      return (long) GET_LONG.invokeExact(checked(address, Long.BYTES));
     } catch (Throwable e) {
       throw unreadable(e);
     }
@@ -87,7 +91,7 @@ public final class Memory {
 
   public static void put8(long address, int value) {
     try {
-      PUT_BYTE.invokeExact(address, (byte) value);
+      PUT_BYTE.invokeExact(checked(address, Byte.BYTES), (byte) value);
     } catch (Throwable e) {
       throw unreadable(e);
     }
@@ -95,7 +99,7 @@ public final class Memory {
 
   public static void put16(long address, int value) {
     try {
-      PUT_CHAR.invokeExact(address, (char) value);
+      PUT_CHAR.invokeExact(checked(address, Character.BYTES), (char) value);
     } catch (Throwable e) {
       throw unreadable(e);
     }
@@ -103,7 +107,7 @@ public final class Memory {
 
   public static void put32(long address, int value) {
     try {
-      PUT_INT.invokeExact(address, value);
+      PUT_INT.invokeExact(checked(address, Integer.BYTES), value);
     } catch (Throwable e) {
       throw unreadable(e);
     }
@@ -111,7 +115,7 @@ public final class Memory {
 
   public static void put64(long address, long value) {
     try {
-      PUT_LONG.invokeExact(address, value);
+      PUT_LONG.invokeExact(checked(address, Long.BYTES), value);
     } catch (Throwable e) {
       throw unreadable(e);
     }

@@ -48,7 +48,7 @@ public final class Shelf implements AutoCloseable {
   private static final int MOST_SEALED = 2;
 
   /**
-   * The same while there is no room to fold them. Writes wait or are refused by then, so this is
+   * The same while there is no room to fold them. A full disk refuses writes by then, so this is
    * for those under way, and for what a restart must index again.
    */
   private static final int MOST_SEALED_WITHOUT_ROOM = 4;

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.evenkeel.index.segment.Extents;
 import io.evenkeel.index.segment.Memory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -168,7 +169,7 @@ public final class OffHeap implements AutoCloseable {
         IOUtils.closeWhileHandlingException(file);
       }
       arena = owner;
-      bytes = next;
+      bytes = owner == null ? next : Extents.add(next, owner);
       address = next.address();
       size = next.byteSize();
       file = channel;
