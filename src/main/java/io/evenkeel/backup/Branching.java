@@ -132,7 +132,9 @@ public record Branching(SnapshotParts parts, Archive archive) {
 
   private void refuseIfOwn(Branch rival) {
     if (parts.witnesses().know(rival, rival.beganMillis())) {
-      throw ApiException.conflict(
+      throw new ApiException(
+          409,
+          "repository_conflict_exception",
           "another running copy of this cluster writes to the repository, so this one has had no log there since %s. Give this one a repository of its own, or stop the other for %d minutes"
               .formatted(Instant.ofEpochMilli(rival.givenUpMillis()), SILENCE.toMinutes()));
     }
