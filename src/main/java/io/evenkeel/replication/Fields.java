@@ -1,9 +1,12 @@
 package io.evenkeel.replication;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -27,10 +30,46 @@ public record Fields(long[] paths, boolean plain) {
   private static void addPaths(JsonNode object, long parent, LongStream.Builder paths) {
     object.forEachEntry(
         (name, value) -> {
-          long hash = Hashes.of(parent + "/" + name);
-          paths.add(value.isObject() ? hash & ~VALUE : hash | VALUE);
-          addPaths(value, hash, paths);
+          long path = pathOf(parent, name, value);
+          paths.add(path);
+          addPaths(value, path, paths);
         });
+  }
+
+  private static long pathOf(long parent, String name, JsonNode value) {
+    long hash = Hashes.of(parent + "/" + name);
+    return value.isObject() ? hash & ~VALUE : hash | VALUE;
+  }
+
+  /** What is left of the changes without these fields. */
+  public ObjectNode removedFrom(ObjectNode changes) {
+    return removedFrom(changes, 0);
+  }
+
+  private ObjectNode removedFrom(ObjectNode object, long parent) {
+    ObjectNode left = object.objectNode();
+    object.forEachEntry(
+        (name, value) -> {
+          long path = pathOf(parent, name, value);
+          JsonNode rest = value instanceof ObjectNode inner ? removedFrom(inner, path) : value;
+          if (!has(path) || (rest.isObject() && !rest.isEmpty())) {
+            left.set(name, rest);
+          }
+        });
+    return left;
+  }
+
+  /** The places of those of the first so many paths that the other has too, if any is a value's. */
+  BitSet sharedWith(Fields other, int most) {
+    var shared = new BitSet();
+    IntStream.range(0, Math.min(most, paths.length))
+        .filter(place -> other.has(paths[place]))
+        .forEach(shared::set);
+    return shared.stream().anyMatch(place -> (paths[place] & VALUE) != 0) ? shared : new BitSet();
+  }
+
+  Fields at(BitSet places) {
+    return new Fields(places.stream().mapToLong(place -> paths[place]).toArray(), plain);
   }
 
   /** All that any of these have. */

@@ -4,6 +4,7 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.Stamps;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** OpenSearch's rules for versions, and its words for a conflict. */
@@ -106,6 +107,29 @@ public final class Versions {
     return new Receipt.Item(fate, stored.version(), NO_SEQ_NO, stored.term());
   }
 
+  /**
+   * The fate of a late update, of whose fields later ones may have set some. Its last two numbers
+   * have a bit for each of those.
+   */
+  public static Receipt.Item partlySuperseded(Fields own, Fields later) {
+    BitSet shared = own.sharedWith(later, 2 * Long.SIZE);
+    long[] bits = Arrays.copyOf(shared.toLongArray(), 2);
+    return shared.isEmpty()
+        ? Receipt.Item.LATE
+        : new Receipt.Item(Receipt.Fate.DEFERRED, Receipt.Item.LATE.version(), bits[0], bits[1]);
+  }
+
+  private static WriteResult passedOver(WriteOp op, Receipt.Item item) {
+    if (item.version() != Receipt.Item.LATE.version()) {
+      return item.equals(Receipt.Item.DISK_FULL) ? WriteErrors.DISK_FULL : WriteErrors.DEFERRED;
+    }
+    Fields fields = op.fields();
+    BitSet superseded = BitSet.valueOf(new long[] {item.seqNo(), item.term()});
+    return fields == null || superseded.isEmpty()
+        ? WriteErrors.LATE
+        : new WriteResult.PartlySuperseded(fields.at(superseded));
+  }
+
   /** What to tell the client of a write that was logged. */
   public static WriteResult result(WriteOp op, Receipt.Item item, int copies) {
     return switch (item.fate()) {
@@ -113,10 +137,7 @@ public final class Versions {
       case UPDATED -> written(WriteResult.Effect.UPDATED, item, copies);
       case DELETED -> written(WriteResult.Effect.DELETED, item, copies);
       case NOT_FOUND -> written(WriteResult.Effect.NOT_FOUND, item, copies);
-      case DEFERRED ->
-          item.equals(Receipt.Item.LATE)
-              ? WriteErrors.LATE
-              : item.equals(Receipt.Item.DISK_FULL) ? WriteErrors.DISK_FULL : WriteErrors.DEFERRED;
+      case DEFERRED -> passedOver(op, item);
       case CONFLICT, CONFLICT_ABSENT ->
           new WriteResult.Failed(
               409,

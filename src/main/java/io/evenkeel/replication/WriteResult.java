@@ -33,6 +33,9 @@ public sealed interface WriteResult {
     }
   }
 
+  /** An update was not applied, and is to be made again without the fields that later ones set. */
+  record PartlySuperseded(Fields fields) implements WriteResult {}
+
   /** OpenSearch's {@code result}. */
   enum Effect {
     CREATED,

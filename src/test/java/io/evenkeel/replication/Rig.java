@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.Bypass;
 import io.evenkeel.map.ClusterMap;
@@ -308,7 +309,12 @@ final class Rig {
   }
 
   static Fields fields(String changes) {
-    return Fields.of(Json.parseObject(changes.replace('\'', '"').getBytes(UTF_8)));
+    return Fields.of(json(changes));
+  }
+
+  /** It takes single quotes. */
+  static ObjectNode json(String text) {
+    return Json.parseObject(text.replace('\'', '"').getBytes(UTF_8));
   }
 
   static int status(WriteResult result) {

@@ -110,13 +110,11 @@ class SupersededWritesTest {
         "{'pay': 1}          | {'views': 1}                | UPDATED",
         "{'pay': 1}          | {'pay': 2, 'views': 1}      | NOOP",
         "{'pay': 1, 'at': 1} | {'pay': 2};{'at': 2}        | NOOP",
-        "{'pay': 1, 'at': 1} | {'at': 2}                   | LATE",
         "{'pay': {'min': 1}} | {'pay': {'max': 2}}         | UPDATED",
         "{'pay': {'min': 1}} | {'pay': {'min': 2}, 'x': 1} | NOOP",
         "{'pay': {'min': 1}} | {'min': 2, 'pay.min': 2}    | UPDATED",
         "{'pay': {'min': 1}} | {'pay': null}               | LATE",
         "{'pay': 1}          | {'pay': {'min': 2}}         | LATE",
-        "{'pay': {}, 'x': 1} | {'x': 2}                    | LATE",
         "{'tags': [1]}       | {'tags': [{'a': 2}]}        | NOOP"
       })
   void anUpdateIsJudgedByItsFields(String changes, String laterChanges, String fate) {
@@ -130,6 +128,41 @@ class SupersededWritesTest {
     assertThat(result instanceof WriteResult.Written done ? done.effect() : result)
         .isEqualTo(fate.equals("LATE") ? WriteErrors.LATE : WriteResult.Effect.valueOf(fate));
     assertThat(rig.get("a")).isEqualTo(fate.equals("UPDATED") ? "merged" : "later");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'pay': 1, 'at': 1}            | {'at': 2, 'x': 2}   | {'pay':1}",
+        "{'pay': {}, 'x': [1]}          | {'x': 2}            | {'pay':{}}",
+        "{'pay': {'min': 1, 'max': 1}}  | {'pay': {'max': 2}} | {'pay':{'min':1}}",
+        "{'pay': {'min': 1}, 'x': null} | {'pay': {'min': 2}} | {'x':null}"
+      })
+  void oneThatIsPartlySupersededIsAppliedWithoutThoseFields(
+      String changes, String laterChanges, String left) {
+    Arrival slow = cameJustNow();
+    written(other(rig.update("a", "later", laterChanges, now(rig.otherRouter))));
+
+    var refusal = (WriteResult.PartlySuperseded) rig.write(rig.update("a", "all", changes, slow));
+
+    assertThat(rig.get("a")).isEqualTo("later");
+    assertThat(refusal.fields().removedFrom(Rig.json(changes))).isEqualTo(Rig.json(left));
+    written(rig.write(rig.update("a", "the rest", left, slow)));
+  }
+
+  /** However the clocks have drifted, its client cannot have seen the later write. */
+  @Test
+  void aWriteThatWaitedLongIsSupersededByOneThatWaitedForItsCommit() {
+    Arrival slow = cameJustNow();
+    rig.disk(rig.follower(0)).stallSyncs(true);
+    var _ = rig.otherRouter.write(List.of(rig.op("a", "later").arrived(now(rig.otherRouter))));
+    rig.run(2);
+    rig.disk(rig.follower(0)).stallSyncs(false);
+    rig.run(0.5);
+
+    superseded(rig.write(rig.op("a", "slow").arrived(slow)));
   }
 
   @Test

@@ -1,10 +1,12 @@
 package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.Fields;
+import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteOp.Arrival;
 import io.evenkeel.replication.log.Dates.Verdict;
 import io.evenkeel.replication.log.Footprint.Step;
+import io.evenkeel.store.Receipt;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,14 +52,29 @@ record ArrivalOrder(Dates dates, LaterDeletes deletes) {
     return verdict;
   }
 
+  /** For a late write. Its router can send the rest of an update that is partly superseded. */
+  Receipt.Item refusalOf(WriteOp op, Footprint footprint) {
+    Arrival request = op.arrival();
+    Fields fields = op.fields();
+    if (request == null || fields == null || !Footprint.isPlain(op)) {
+      return Receipt.Item.LATE;
+    }
+    return Versions.partlySuperseded(fields, fieldsOf(laterPlainSteps(request, footprint)));
+  }
+
   private boolean isReplaced(Arrival request, @Nullable Fields fields, Footprint footprint) {
-    List<Step> later =
-        footprint.steps().stream()
-            .filter(
-                step -> step.plain() && dates.mayGoBefore(request, step.asked(), step.loggedAt()))
-            .toList();
-    List<Fields> updated = later.stream().map(Step::fields).filter(Objects::nonNull).toList();
-    return updated.size() < later.size()
-        || (fields != null && !updated.isEmpty() && Fields.union(updated).includes(fields));
+    List<Step> later = laterPlainSteps(request, footprint);
+    return later.stream().anyMatch(step -> step.fields() == null)
+        || (fields != null && !later.isEmpty() && fieldsOf(later).includes(fields));
+  }
+
+  private List<Step> laterPlainSteps(Arrival request, Footprint footprint) {
+    return footprint.steps().stream()
+        .filter(step -> step.plain() && dates.mayGoBefore(request, step.asked(), step.commit().at))
+        .toList();
+  }
+
+  private static Fields fieldsOf(List<Step> steps) {
+    return Fields.union(steps.stream().map(Step::fields).filter(Objects::nonNull).toList());
   }
 }

@@ -82,18 +82,18 @@ record Dates(
   }
 
   /**
-   * Whether the request can be put before another, which this leader logged at that time. The other
-   * must be the later. And this one must have come before that time, however the clocks have
-   * drifted: one that came afterwards may be from a client that had seen the other's outcome.
+   * Whether the request can be put before another, which was committed at that time. The other must
+   * be the later. And this one must have come before that time, however the clocks have drifted:
+   * one that came afterwards may be from a client that had seen the other's outcome.
    */
-  boolean mayGoBefore(Arrival request, Asked other, long loggedAt) {
+  boolean mayGoBefore(Arrival request, Asked other, long committedAt) {
     boolean sameRouter = other.router() == router();
     long came = request.latestNanos();
     long lead =
         (sameRouter ? other.routerNanos() - came : other.likely() - ifSent(sentAbout, came))
             - other.heldNanos();
     return (sameRouter && lead > ARRIVAL_TICK)
-        || (lead > 0 && latest(came) + ARRIVAL_TICK < loggedAt);
+        || (lead > 0 && latest(came) + ARRIVAL_TICK < committedAt);
   }
 
   /** Any request that this one must give way to came after this time. */

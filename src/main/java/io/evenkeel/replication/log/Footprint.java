@@ -17,16 +17,29 @@ import org.jspecify.annotations.Nullable;
 record Footprint(Stamps stamps, List<Step> steps) {
   private static final int MOST_STEPS = 128;
 
+  /** When an entry was committed. No client can have known of its writes before. */
+  static final class Commit {
+    private static final Commit PAST = new Commit(0, Long.MIN_VALUE);
+
+    final long position;
+    long at;
+
+    Commit(long position, long at) {
+      this.position = position;
+      this.at = at;
+    }
+  }
+
   /**
    * One request's write or noop.
    *
    * @param fields null if it concerned the whole listing
    * @param plain whether what it left there owes nothing to what it found
    */
-  record Step(@Nullable Fields fields, boolean plain, Asked asked, long loggedAt) {
-    static Step of(WriteOp op, Asked asked, long loggedAt) {
+  record Step(@Nullable Fields fields, boolean plain, Asked asked, Commit commit) {
+    static Step of(WriteOp op, Asked asked, Commit commit) {
       // A write with no request has no place in the order of arrival.
-      return new Step(op.fields(), op.arrival() != null && isPlain(op), asked, loggedAt);
+      return new Step(op.fields(), op.arrival() != null && isPlain(op), asked, commit);
     }
 
     boolean isInTheWayOf(@Nullable Fields others) {
@@ -52,7 +65,7 @@ record Footprint(Stamps stamps, List<Step> steps) {
   static Footprint of(@Nullable Stamps stamps) {
     return stamps == null
         ? new Footprint(Stamps.NONE, List.of())
-        : new Footprint(stamps, List.of(new Step(null, false, Asked.of(stamps), 0)));
+        : new Footprint(stamps, List.of(new Step(null, false, Asked.of(stamps), Commit.PAST)));
   }
 
   Footprint after(Step step, Stamps stored) {
@@ -67,7 +80,7 @@ record Footprint(Stamps stamps, List<Step> steps) {
       List<Step> oldest = kept.subList(0, MOST_STEPS / 4);
       long by = oldest.stream().mapToLong(each -> each.asked.by()).max().orElseThrow();
       oldest.clear();
-      kept.addFirst(new Step(null, false, new Asked(by, 0, 0), 0));
+      kept.addFirst(new Step(null, false, new Asked(by, 0, 0), Commit.PAST));
     }
     return new Footprint(stored, List.copyOf(kept));
   }

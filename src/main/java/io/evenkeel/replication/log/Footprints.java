@@ -1,8 +1,10 @@
 package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.log.Footprint.Commit;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,23 @@ final class Footprints {
   /** The longest unwritten first. */
   private final LinkedHashMap<ListingId, Footprint> byId = new LinkedHashMap<>();
 
+  private final ArrayDeque<Commit> awaited = new ArrayDeque<>();
   private long bytes;
+
+  /** That of the entry which is being made. */
+  Commit commitOf(long position) {
+    if (awaited.isEmpty() || awaited.getLast().position != position) {
+      awaited.add(new Commit(position, Long.MAX_VALUE));
+    }
+    return awaited.getLast();
+  }
+
+  /** Call before anybody learns of it. */
+  void committed(long position, long now) {
+    while (!awaited.isEmpty() && awaited.getFirst().position <= position) {
+      awaited.removeFirst().at = now;
+    }
+  }
 
   /** That of an id, given what is stored under it. */
   Footprint of(ListingId id, @Nullable Listing stored) {

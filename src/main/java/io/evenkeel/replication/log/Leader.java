@@ -324,6 +324,7 @@ public final class Leader implements Leading {
       durable = Math.min(durable, link.fenced ? 0 : link.durable);
     }
     if (durable >= epochStart && durable > log.committed()) {
+      footprints.committed(durable, clockNanos());
       log.commit(durable);
       flushSoon();
     }

@@ -160,7 +160,7 @@ final class Sequencer {
       Footprint footprint = leader.footprints.of(key, stored);
       Stamps touched = dates.touched(request, stored.stamps(), order.isLast(request, footprint));
       // It supersedes nothing, since its request may yet fail.
-      var step = new Footprint.Step(request.fields(), false, dates.asked(request), dates.now());
+      var step = new Footprint.Step(request.fields(), false, dates.asked(request), commit());
       leader.footprints.put(key, footprint.after(step, touched));
       edits.add(new Edit.Touch(part.indexId(), hash, id, touched));
       leader.recent.add(part.indexId(), hash, touched);
@@ -191,7 +191,7 @@ final class Sequencer {
     }
     if (verdict == Verdict.LATE) {
       refused.add(op.chain());
-      return Receipt.Item.LATE;
+      return order.refusalOf(op, footprint);
     }
     if (verdict == Verdict.SUPERSEDED) {
       // It is acknowledged with this entry, which follows those of the writes that replace it.
@@ -234,13 +234,17 @@ final class Sequencer {
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
   }
 
+  private Footprint.Commit commit() {
+    return leader.footprints.commitOf(member.log().last().position() + 1);
+  }
+
   private Footprint footprintOf(WriteOp op, @Nullable Listing stored) {
     return leader.footprints.of(new ListingId(op.indexId(), op.id()), stored);
   }
 
   private Footprint footprintAfter(Footprint before, WriteOp op, Listing written) {
     return before.after(
-        Footprint.Step.of(op, dates.asked(op.arrival()), dates.now()), written.stamps());
+        Footprint.Step.of(op, dates.asked(op.arrival()), commit()), written.stamps());
   }
 
   private Listing versionAfter(

@@ -23,6 +23,7 @@ import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ final class PendingAction {
   private @Nullable Fields fields;
 
   private @Nullable Fields upsertFields;
+
+  /** Those that it leaves out, since later updates have set them. */
+  private @Nullable Fields superseded;
 
   /** The listing that an update was last based on. */
   private byte @Nullable [] base;
@@ -184,7 +188,12 @@ final class PendingAction {
     }
   }
 
-  private void change(Update changes, Listing listing) {
+  private void change(Update whole, Listing listing) {
+    Update changes = whole;
+    if (superseded != null) {
+      changes = whole.without(superseded);
+      fields = Fields.of(changes.changes());
+    }
     kind = WriteOp.Kind.INDEX;
     condition = new Condition.IfSeqNo(listing.seqNo(), listing.term());
     if (action.condition() instanceof Condition.IfSeqNo wanted && !wanted.equals(condition)) {
@@ -261,16 +270,18 @@ final class PendingAction {
 
   /** Ends the job, unless it is an update that lost a race and may start again. */
   void finish(WriteResult result) {
-    if (isUpdate()
+    if (result instanceof WriteResult.PartlySuperseded(Fields more)) {
+      superseded = superseded == null ? more : Fields.union(List.of(superseded, more));
+    } else if (isUpdate()
         && lostRaces < action.retries()
         && result instanceof WriteResult.Failed failed
         && failed.status() == 409) {
       lostRaces++;
     } else {
-      boolean superseded =
+      boolean unstored =
           result instanceof WriteResult.Written written
               && written.effect() == WriteResult.Effect.NOOP;
-      outcome = ActionResult.of(index().name(), result, show(superseded ? base : source));
+      outcome = ActionResult.of(index().name(), result, show(unstored ? base : source));
     }
   }
 

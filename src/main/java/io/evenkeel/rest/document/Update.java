@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.Fields;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.runtime.ApiException;
 import java.io.ByteArrayOutputStream;
@@ -73,6 +74,11 @@ record Update(
    */
   byte @Nullable [] applyTo(ObjectNode listing) {
     return merge(listing, changes) || !detectsNoop ? toBytes(listing) : null;
+  }
+
+  /** The same, but that it leaves those fields of a listing as they are. */
+  Update without(Fields fields) {
+    return new Update(fields.removedFrom(changes), upsert, detectsNoop, shown, condition);
   }
 
   byte @Nullable [] upsertSource() {
