@@ -11,7 +11,7 @@ Kind: lost data
 
 **Fix.** It begins with the map that the router had when the request reached its machine. A held-up write is also refused if the index that its name then meant is deleted.
 
-**Limit.** A write that is refused so may have created an empty index of that name first. An index that the alias reached and left again, both unseen by the router, is not asked.
+The record of [every meaning of a name](../names-and-changes.md) has since replaced that map.
 
 **Test.** `MovedAliasTest.soDoesOneWhoseRouterHeardOfTheMoveBeforeItBegan`.
 

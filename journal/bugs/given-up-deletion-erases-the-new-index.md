@@ -1,6 +1,6 @@
 # A deletion that was given up at a frozen router erased a later index
 
-Status: partly fixed
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of the core.
@@ -12,8 +12,8 @@ Changes to aliases, templates, pins and definitions undid later ones in the same
 
 **Fix.** Such a request has no permit, and gets a 503, if it has lain at the router for 0.7 s while that was stopped or cut off.
 
-**Limit.** A shorter wait goes unnoticed, as does a pause of under 2 s once the request has begun. `ContactTest` has a `@KnownBug` for each. Shorter limits would only narrow the gaps, and refuse more on busy routers.
+That left a shorter wait, and a pause of under 2 s once the request had begun. So the coordinators now [order changes by when their requests came](../names-and-changes.md#changes).
 
-**Test.** `ContactTest.aRequestThatLayInAFrozenRouterIsStale`.
+**Test.** `LateChangesTest`, and `ContactTest.aRequestThatLayInAFrozenRouterIsStale`.
 
 **Cost.** A client that did wait must send it again.

@@ -1,14 +1,16 @@
 # A held-up write outlives the deletion of its index, if its alias is then put on another
 
-Status: open
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of the fixes.
 
-**How it shows.** A router freezes behind a proxy that hides closes, and a bulk to an alias is given up. Its index is deleted, and the alias is then put on another. The listings appear there.
+**How it showed.** A router freezes behind a proxy that hides closes, and a bulk to an alias is given up. Its index is deleted, and the alias is then put on another. The listings appear there.
 
 **Cause.** The router takes this for a swap that drops the old index, which must not refuse a bulk that is only slow. It does not notice that the alias meant nothing in between.
 
-**What would fix it.** The same record of meanings as for [an alias that moves twice](alias-moved-twice-undoes-later-writes.md). It has not been tried.
+**Fix.** The router [notes every meaning](../names-and-changes.md) that a name loses. Only a deletion that comes after the alias has moved, or in the same change, is a swap.
 
-**Test.** `MovedAliasTest.aDeletionCountsAsALaterWriteIfTheAliasIsOnlyPutOnAnotherIndexAfterwards` is the `@KnownBug`.
+**Test.** `MovedAliasTest.aDeletionCountsAsALaterWriteIfTheAliasIsOnlyPutOnAnotherIndexAfterwards`.
+
+**Cost.** A write that is under way when its index is deleted with no swap gets a 429.

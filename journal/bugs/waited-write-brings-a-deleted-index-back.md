@@ -11,7 +11,7 @@ Kind: lost data
 
 **Fix.** One that has [waited 1 s for the coordinators](write-waiting-for-a-field-follows-a-delete.md) does too.
 
-**Limit.** As for a held-up write, the router makes the index before it asks, so an empty one is left.
+Now [every write does](../names-and-changes.md), and asks before it makes the index.
 
 **Test.** `ReachOfHoldupsTest.aRequestThatHasWaitedForTheCoordinatorsGivesWayToTheDeletionOfItsIndex`.
 

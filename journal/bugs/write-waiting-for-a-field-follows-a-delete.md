@@ -1,6 +1,6 @@
 # A given-up write that waits for the coordinators follows a delete
 
-Status: partly fixed
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of the core.
@@ -11,7 +11,7 @@ Kind: lost data
 
 **Fix.** A request that has waited over 1 s for the coordinators gives way to a later delete by query too. It does not count as held up otherwise, which would refuse updates that race into a new index.
 
-**Limit.** No group hears of a delete in a missing index, so that half is open. `MissingIndexTest.aDeleteInAMissingIndexStopsAnEarlierWriteThatCreatesIt` is the `@KnownBug`.
+A delete in a missing index is [noted by its id's group](../names-and-changes.md), which the write asks once the index exists. `MissingIndexTest` has that half.
 
 **Test.** `HeldUpWritesTest.aNewIdThatHasWaitedForTheCoordinatorsGivesWayToADeleteByQuery`.
 

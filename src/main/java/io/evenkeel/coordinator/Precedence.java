@@ -2,7 +2,7 @@ package io.evenkeel.coordinator;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.Command.Claim;
+import io.evenkeel.map.Command.NoteIntent;
 import io.evenkeel.map.CoordinatorCalls.Done;
 import io.evenkeel.map.CoordinatorCalls.Reply;
 import io.evenkeel.map.CoordinatorCalls.Ticket;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a change to the catalog from going against what a later request wanted. Requests are dated
- * by when they reached their routers. Their claims pass through the log, so that a new leader knows
+ * by when they reached their routers. Their intents pass through the log, so that a new leader knows
  * them too. Times are on this coordinator's clock. Confined to the loop.
  */
 final class Precedence {
@@ -61,7 +61,7 @@ final class Precedence {
   private final Clock clock;
 
   /** By request, the first noted first. */
-  private final LinkedHashMap<Long, Dated> claims = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Dated> intents = new LinkedHashMap<>();
 
   private int wishes;
   private long version;
@@ -74,20 +74,20 @@ final class Precedence {
   }
 
   /**
-   * Takes the commands that a leader is about to log, and notes their claim. Returns false if they
+   * Takes the commands that a leader is about to log, and notes their intent. Returns false if they
    * must not be applied.
    *
    * @param ticket the router read its request's age after this was issued
    */
   boolean admits(List<Command> commands, @Nullable Ticket ticket) {
-    if (ticket == null || !(commands.getLast() instanceof Claim claim)) {
+    if (ticket == null || !(commands.getLast() instanceof NoteIntent intent)) {
       return true;
     }
-    Dated dated = date(claim, ticket.issuedNanos() - claim.heldNanos());
-    if (!commands.getFirst().equals(Command.NOTHING) && isLate(claim, dated)) {
+    Dated dated = date(intent, ticket.issuedNanos() - intent.heldNanos());
+    if (!commands.getFirst().equals(Command.NOTHING) && isLate(intent, dated)) {
       return false;
     }
-    note(claim.request(), dated);
+    note(intent.request(), dated);
     return true;
   }
 
@@ -99,44 +99,44 @@ final class Precedence {
         : read;
   }
 
-  private boolean isLate(Claim claim, Dated dated) {
-    return (forgotten != null && forgotten.mayFollow(dated, claim.lastTry()))
-        || claims.entrySet().stream()
-            .filter(each -> each.getKey() != claim.request())
+  private boolean isLate(NoteIntent intent, Dated dated) {
+    return (forgotten != null && forgotten.mayFollow(dated, intent.lastTry()))
+        || intents.entrySet().stream()
+            .filter(each -> each.getKey() != intent.request())
             .map(Map.Entry::getValue)
-            .anyMatch(other -> other.mayFollow(dated, claim.lastTry()) && other.contradicts(dated));
+            .anyMatch(other -> other.mayFollow(dated, intent.lastTry()) && other.contradicts(dated));
   }
 
   /** Takes each entry of the log, and the map after it. */
   void applied(Operation operation, ClusterMap map) {
     if (operation instanceof Operation.Inherit || map.version() > version + 1) {
-      forget(clock.nowNanos()); // A checkpoint or a server's map stands for entries with claims.
+      forget(clock.nowNanos()); // A checkpoint or a server's map stands for entries with intents.
     }
     version = map.version();
     if (operation instanceof Operation.Batch(List<Command> commands)) {
-      // A claim that another leader took is dated as if it had only just been sent.
+      // An intent that another leader took is dated as if it had only just been sent.
       for (Command command : commands) {
-        if (command instanceof Claim claim && !claims.containsKey(claim.request())) {
-          note(claim.request(), date(claim, clock.nowNanos()));
+        if (command instanceof NoteIntent intent && !intents.containsKey(intent.request())) {
+          note(intent.request(), date(intent, clock.nowNanos()));
         }
       }
     }
   }
 
   /** The rates of two machines' clocks may differ by 2%. */
-  private Dated date(Claim claim, long sentAfterNanos) {
-    long age = claim.ageNanos();
-    return new Dated(claim.wishes(), sentAfterNanos - age, clock.nowNanos() - age, age / 50);
+  private Dated date(NoteIntent intent, long sentAfterNanos) {
+    long age = intent.ageNanos();
+    return new Dated(intent.wishes(), sentAfterNanos - age, clock.nowNanos() - age, age / 50);
   }
 
   private void note(long request, Dated dated) {
-    Dated known = claims.get(request);
+    Dated known = intents.get(request);
     wishes += known == null ? dated.wishes.size() : 0;
     if (known == null || dated.latestNanos - known.latestNanos < 0) {
-      claims.put(request, dated);
+      intents.put(request, dated);
     }
     while (wishes > MOST_WISHES) {
-      Dated oldest = claims.pollFirstEntry().getValue();
+      Dated oldest = intents.pollFirstEntry().getValue();
       wishes -= oldest.wishes.size();
       forget(oldest.latestNanos + oldest.driftNanos);
     }

@@ -46,8 +46,8 @@ public sealed interface Command {
    * @param heldNanos how much earlier it may have been made
    * @param lastTry whether its router will refuse it if it is {@linkplain Outcome.Late late}
    */
-  @Since(Claim.LEVEL)
-  record Claim(long request, List<Wish> wishes, long ageNanos, long heldNanos, boolean lastTry)
+  @Since(NoteIntent.LEVEL)
+  record NoteIntent(long request, List<Wish> wishes, long ageNanos, long heldNanos, boolean lastTry)
       implements Command {
     public static final int LEVEL = 17;
   }

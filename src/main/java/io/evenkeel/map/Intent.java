@@ -60,7 +60,7 @@ public final class Intent {
 
   /** Whether the coordinators of that map should hear of it. */
   public boolean countsIn(ClusterMap map) {
-    return !wishes.isEmpty() && map.featureLevel() >= Command.Claim.LEVEL;
+    return !wishes.isEmpty() && map.featureLevel() >= Command.NoteIntent.LEVEL;
   }
 
   /** Whether finding nothing there is as good to it as success. */
@@ -83,8 +83,8 @@ public final class Intent {
     return inDoubt;
   }
 
-  Command.Claim claimAt(long nowNanos) {
-    return new Command.Claim(
+  Command.NoteIntent noteAt(long nowNanos) {
+    return new Command.NoteIntent(
         request,
         wishes,
         nowNanos - arrived.nanos() - arrived.doubtNanos(),
@@ -92,7 +92,7 @@ public final class Intent {
         lateTries >= MOST_RETRIES);
   }
 
-  /** Takes the outcome of a command that was sent with its claim. */
+  /** Takes the outcome of a command that was sent with it. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Its commands end one at a time.
   void met(Outcome outcome) {
     switch (outcome) {

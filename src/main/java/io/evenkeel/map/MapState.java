@@ -165,7 +165,7 @@ public final class MapState {
         case Command.ChangePins change -> index.changePins(change);
         case Command.PinWords pin -> index.pin(pin.pin(), pin.unpin());
         case Command.SetEntry entry -> draft.setEntry(entry);
-        case Command.Claim _ -> {}
+        case Command.NoteIntent _ -> {}
         case Command.Sign sign -> draft.sign(sign);
         case Command.DatePins _ -> draft.datePins();
         case Command.Found(long founding) -> draft.found(founding);

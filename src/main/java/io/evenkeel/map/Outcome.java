@@ -17,7 +17,7 @@ public sealed interface Outcome {
    * This copy of the command was not logged, since it may go against a later request's {@link
    * Intent}. That version has every change that the leader had taken.
    */
-  @Since(Command.Claim.LEVEL)
+  @Since(Command.NoteIntent.LEVEL)
   record Late(long version) implements Outcome {}
 
   /** No leader answered in time. The command may yet be applied. */

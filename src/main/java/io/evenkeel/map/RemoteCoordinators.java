@@ -70,10 +70,10 @@ public final class RemoteCoordinators implements CoordinatorClient {
   @Override
   public CompletableFuture<Outcome> submit(Command command, Intent intent, Permit permit) {
     ClusterMap map = maps.current();
-    Intent claimed = intent.countsIn(map) ? intent : null;
+    Intent ordered = intent.countsIn(map) ? intent : null;
     return command instanceof Command.Order order && !order.equals(Command.NOTHING)
-        ? order(order, map.version(), loop.nowNanos(), claimed, permit)
-        : enqueue(command, false, claimed, permit);
+        ? order(order, map.version(), loop.nowNanos(), ordered, permit)
+        : enqueue(command, false, ordered, permit);
   }
 
   /** Sends the order as of each newer version in turn, until one of them judges it. */
@@ -213,10 +213,10 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private CoordinatorCalls.Submit requestFor(
       List<Waiting> batch, CoordinatorCalls.@Nullable Ticket ticket) {
     Intent intent = batch.getFirst().intent();
-    Stream<Command> claim =
-        intent == null ? Stream.of() : Stream.of(intent.claimAt(loop.nowNanos()));
+    Stream<Command> note =
+        intent == null ? Stream.of() : Stream.of(intent.noteAt(loop.nowNanos()));
     return new CoordinatorCalls.Submit(
-        Stream.concat(batch.stream().map(Waiting::command), claim).toList(),
+        Stream.concat(batch.stream().map(Waiting::command), note).toList(),
         ticket,
         batch.getFirst().canWait());
   }
