@@ -19,6 +19,8 @@ Stamps order the writes to one id in one index. Two things lay outside that rule
 | A new leader lacks those notes | Refuse every first write that spans a failover, or tell the followers the date of the last note | Tell them, as for deletes by query. |
 | An index is deleted while it has the name | Always refuse, or compare with when the leader learned of it | Compare. A deletion is acknowledged once the servers have it, so the client's next write can meet a router that has not. |
 
+A delete by query that names a missing index is kept as a delete of everything in no index, whatever the name. One with a wildcard concerns only the indexes that exist, or a regular one would refuse every slow first load.
+
 A delete notes itself and then looks for the index again, while a write makes the index and then asks. So one of the two always sees the other.
 
 **Cost.** A request that was under way when its index was created takes one more commit for each group and slice. So does a delete in a missing index. Any other write reads two volatile fields.

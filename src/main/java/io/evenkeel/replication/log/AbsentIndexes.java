@@ -22,6 +22,9 @@ import java.util.Set;
  * what it cannot tell. Times are on the group's clock. Confined to the loop.
  */
 final class AbsentIndexes {
+  /** The date of the last noted delete of an id is kept as that of a query in this index. */
+  private static final long NOTES = -1;
+
   private final Leader leader;
 
   /** By index, when this leader first had a map without it. */
@@ -57,11 +60,10 @@ final class AbsentIndexes {
    * delete that is noted after that must learn of the index from this server's reply.
    */
   boolean answers(Part part, long routersMapVersion) {
-    boolean absent =
-        part.indexId() == INDEX_ID
-            ? map().version() >= routersMapVersion
-            : map().lineage().explainsAbsence(part.indexId());
-    return absent && !part.ops().isEmpty() && part.ops().stream().allMatch(this::answers);
+    boolean asks = !part.ops().isEmpty() && part.ops().stream().allMatch(this::answers);
+    return part.indexId() == INDEX_ID
+        ? map().version() >= routersMapVersion && (asks || part.deleting() != null)
+        : asks && map().lineage().explainsAbsence(part.indexId());
   }
 
   /** Judges a question, or notes a delete that met no index. */
@@ -75,9 +77,7 @@ final class AbsentIndexes {
     if (isInDoubt(op, dates.laterFrom(request), dates.now())) {
       return dates.canImprove() ? Verdict.VAGUE : Verdict.LATE;
     }
-    if (op.indexId() != INDEX_ID) {
-      verdict = verdict.and(deletes.judge(op, request));
-    }
+    verdict = verdict.and(deletes.judge(op, request));
     followMap();
     Long deletion = op.condition().equals(Condition.NEVER) ? deletedAt.get(op.indexId()) : null;
     return deletion == null
@@ -88,7 +88,7 @@ final class AbsentIndexes {
   /** The followers learn its date with the part's entry, in case one of them leads next. */
   private void note(WriteOp delete, Stamps stamps) {
     leader.recent.add(INDEX_ID, keyOf(delete), stamps);
-    leader.member.deletes.addUnknown(INDEX_ID, leader.serverNanos(stamps.askedAt()));
+    leader.member.deletes.addUnknown(NOTES, leader.serverNanos(stamps.askedAt()));
     leader.callRoll();
   }
 
@@ -97,7 +97,7 @@ final class AbsentIndexes {
     boolean forgotten = leader.recent.mayLack(op.indexId(), time, now);
     long serverNanos = leader.serverNanos(time);
     return op.indexId() == INDEX_ID
-        ? forgotten && !leader.member.deletes.after(INDEX_ID, serverNanos).isEmpty()
+        ? forgotten && !leader.member.deletes.after(NOTES, serverNanos).isEmpty()
         : forgotten;
   }
 

@@ -79,6 +79,13 @@ public record IndexExpression(
         parts, ignoreUnavailable, allowNone, expands, false, unrestored, unreadable);
   }
 
+  /** Whether one of its plain names is that of no index or alias. */
+  public boolean namesNothingIn(Catalog catalog) {
+    return parts.stream()
+        .anyMatch(
+            part -> !part.startsWith("-") && !part.contains("*") && catalog.resolve(part).isEmpty());
+  }
+
   /** For requests that read no listing. */
   public IndexExpression withUnrestored() {
     return new IndexExpression(
@@ -102,7 +109,7 @@ public record IndexExpression(
    * The indexes that it selects, in order of name. Throws a 404 if it names one that is not there,
    * and a 503 for one that cannot be read.
    */
-  List<OpenIndex> select(Catalog catalog) {
+  public List<OpenIndex> select(Catalog catalog) {
     List<OpenIndex> named = named(catalog);
     for (OpenIndex index : named) {
       if (!unreadable && UnreadableIndexes.includes(index)) {

@@ -12,6 +12,8 @@ import io.evenkeel.index.Recheck;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.parse.Circumstances.Purpose;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.replication.Condition.NoIndex;
+import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Refresher;
@@ -120,7 +122,11 @@ public final class ByQuery implements TaskWork {
     arrived = http.arrived();
     arrival = WriteOp.Arrival.of(arrived, false);
     long nowMillis = searcher.clock().millis();
-    List<OpenIndex> selected = indexes.selectLatest(request.indexes());
+    indexes.catchUp();
+    if (kind == Kind.DELETE) {
+      stopEarlierFirstWrites(http.permit());
+    }
+    List<OpenIndex> selected = request.indexes().select(indexes.catalog());
     sources =
         selected.stream()
             .map(
@@ -141,6 +147,17 @@ public final class ByQuery implements TaskWork {
     if (destination != null) {
       target = indexes.catalog().toWrite(destination.index());
       refuseIfSource(target == null ? destination.index() : target.name());
+    }
+  }
+
+  /**
+   * A delete that finds no index has deleted all that there was, so no earlier write may follow it
+   * by creating one. The groups' replies bring any index that was made meanwhile.
+   */
+  private void stopEarlierFirstWrites(Permit permit) {
+    if (indexes.groupsNoteMissingIndexes() && request.indexes().namesNothingIn(indexes.catalog())) {
+      refresher.documents().settleAll(NoIndex.INDEX_ID, arrival, DeleteQuery.ANY, permit).join();
+      indexes.catchUpWithServers();
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A change waits at one router, whose client's close is hidden, while later ones pass through the
@@ -104,6 +105,20 @@ class LateChangesTest {
               "PUT /a/_settings {'index.refresh_interval': '5s'}");
           made(holdup, TEMPLATE.formatted("x*"), TEMPLATE.formatted("x*"));
           made(holdup, "DELETE /d", "PUT /d/_doc/3 {'z': 1}");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DELETE /c/_doc/1", "POST /c/_delete_by_query {'query': {'match_all': {}}}"})
+  void aFirstWriteUndoesNoDeleteThatFoundNoIndex(String delete) {
+    play(
+        () -> {
+          assertThat(race(Holdup.CUT_OFF, "PUT /c/_doc/1 {}", delete).status()).isEqualTo(429);
+          assertThat(send(1, "GET /c/_doc/1").get().status()).isEqualTo(404);
+
+          assertThat(send(1, delete.replace("/c/", "/d/")).get().status()).isEqualTo(404);
+          assertThat(send(0, "PUT /d/_doc/1 {}").get().status()).isEqualTo(201);
         });
   }
 
