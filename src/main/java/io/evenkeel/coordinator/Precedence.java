@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a change to the catalog from going against what a later request wanted. Requests are dated
- * by when they reached their routers. Their intents pass through the log, so that a new leader knows
- * them too. Times are on this coordinator's clock. Confined to the loop.
+ * by when they reached their routers. Their intents pass through the log, so that a new leader
+ * knows them too. Times are on this coordinator's clock. Confined to the loop.
  */
 final class Precedence {
   /** The kernel dates a request's arrival by its ticks, which are no longer than this. */
@@ -104,7 +104,8 @@ final class Precedence {
         || intents.entrySet().stream()
             .filter(each -> each.getKey() != intent.request())
             .map(Map.Entry::getValue)
-            .anyMatch(other -> other.mayFollow(dated, intent.lastTry()) && other.contradicts(dated));
+            .anyMatch(
+                other -> other.mayFollow(dated, intent.lastTry()) && other.contradicts(dated));
   }
 
   /** Takes each entry of the log, and the map after it. */

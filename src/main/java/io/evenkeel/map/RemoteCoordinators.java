@@ -213,8 +213,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private CoordinatorCalls.Submit requestFor(
       List<Waiting> batch, CoordinatorCalls.@Nullable Ticket ticket) {
     Intent intent = batch.getFirst().intent();
-    Stream<Command> note =
-        intent == null ? Stream.of() : Stream.of(intent.noteAt(loop.nowNanos()));
+    Stream<Command> note = intent == null ? Stream.of() : Stream.of(intent.noteAt(loop.nowNanos()));
     return new CoordinatorCalls.Submit(
         Stream.concat(batch.stream().map(Waiting::command), note).toList(),
         ticket,

@@ -83,7 +83,8 @@ public record IndexExpression(
   public boolean namesNothingIn(Catalog catalog) {
     return parts.stream()
         .anyMatch(
-            part -> !part.startsWith("-") && !part.contains("*") && catalog.resolve(part).isEmpty());
+            part ->
+                !part.startsWith("-") && !part.contains("*") && catalog.resolve(part).isEmpty());
   }
 
   /** For requests that read no listing. */
