@@ -13,6 +13,7 @@ Five tests showed them. A deletion on one side also deleted an index that the ot
 
 The vector is an entry of the registry, so no store changes its layout. It costs about 17 bytes a leader, and keeps 1,024. What is older passes for a fork, which costs an operator's time and no data.
 Each step of the map names the count that it follows, or a running server could put the other side's steps on its own map. Each probe's answer names it too, or a leader would note the other side's commits, and have sound copies distrusted.
+So does each command, so that it finds its own side's leader. A router that passes to the other side forgets the commits that it has seen.
 
 ## Forks of a group
 
@@ -28,6 +29,7 @@ Counting the catalog alone is not enough. Two sides that only take writes have e
 ## The side that loses
 
 Both sides have used the same epochs and positions for different entries, so no copy of the losing side can be caught up. The server takes a checkpoint, empties its store in one step, and joins as a new one. The checkpoint's name records that it is of a fork, since a later map may come to cover its epochs.
+Before that it asks every coordinator for 3 s, or a server that merely restarted would desert a side that is still running.
 The comparison goes by content alone. Terms had dropped a write whose term was lower and whose version was no higher.
 
 Rival leaders used to hand over, which was a merge. Now both go on until the operator stops one. A leader does not skip past the versions of a fork, or the two would do so in turn for ever.

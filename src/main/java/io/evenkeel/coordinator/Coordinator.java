@@ -275,6 +275,9 @@ public final class Coordinator {
 
   private CompletableFuture<CoordinatorCalls.Reply> submit(CoordinatorCalls.Submit request) {
     Leadership duties = leadership();
+    if (duties != null && !duties.shares(request.history())) {
+      return completedFuture(new CoordinatorCalls.NotLeader(-1)); // Its own side may have a leader.
+    }
     if (request.commands().stream().anyMatch(Command.RegisterServer.class::isInstance)) {
       witnesses.serverRuns();
     }

@@ -15,8 +15,13 @@ public final class CoordinatorCalls {
    * Commands for the leader. Without a ticket they are taken however late they come.
    *
    * @param canWait whether the sender allows for a whole {@link Publications#gap}
+   * @param history the end of that of the sender's map, which the leader's must include
    */
-  public record Submit(List<Command> commands, @Nullable Ticket ticket, boolean canWait)
+  public record Submit(
+      List<Command> commands,
+      @Nullable Ticket ticket,
+      boolean canWait,
+      History.@Since(History.LEVEL) @Nullable Point history)
       implements Bypass.Passable<Reply> {}
 
   /** Asks the leader for a {@link Ticket}. */

@@ -52,6 +52,11 @@ public record MapDelta(
         growth == null ? before.growth() : growth);
   }
 
+  /** False if it was made from a map of another history. */
+  boolean mayFollow(ClusterMap before) {
+    return follows == null || follows.equals(History.endOf(before));
+  }
+
   /** The length of the text that users have put in it. */
   long chars() {
     return IndexInfo.definitionChars(indexes)

@@ -51,7 +51,10 @@ public final class MapFollower extends MapHistory {
       Loop loop,
       Network network) {
     super(loop);
-    guard = server == null ? null : new MapGuard(server, kept, this::current);
+    guard =
+        server == null
+            ? null
+            : new MapGuard(server, kept, this::current, cluster.coordinators(), loop, network);
     rejoining = server == null ? new Rejoining(cluster.coordinators(), loop, network) : null;
     this.loop = loop;
     this.network = network;
@@ -80,7 +83,7 @@ public final class MapFollower extends MapHistory {
     Runnable begin =
         () -> {
           follower.watch();
-          requireNonNull(follower.guard).startOffers(cluster.coordinators(), loop, network);
+          requireNonNull(follower.guard).startOffers();
         };
     loop.execute(
         spreadNanos <= 0
@@ -176,7 +179,7 @@ public final class MapFollower extends MapHistory {
         if (current().version() < known().version()) {
           takeWhole(fromTheStart(deltas));
         } else {
-          deltas.forEach(this::apply);
+          deltas.forEach(delta -> apply(from, delta));
         }
         if (!refuses()) {
           heard(from, version);
@@ -238,8 +241,13 @@ public final class MapFollower extends MapHistory {
     }
   }
 
-  private void apply(MapDelta delta) {
-    if (delta.version() == current().version() + 1 && (guard == null || guard.admits(delta))) {
+  private void apply(Address from, MapDelta delta) {
+    if (delta.version() != current().version() + 1) {
+      return;
+    }
+    if (rejoining != null && !delta.mayFollow(current())) {
+      rejoining.askForWhole(from);
+    } else if (guard == null || guard.admits(delta)) {
       ClusterMap next = delta.applyTo(current());
       feed.publish(next, delta);
       take(next);

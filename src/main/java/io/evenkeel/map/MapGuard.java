@@ -21,14 +21,31 @@ final class MapGuard {
   private static final Logger LOG = LoggerFactory.getLogger(MapGuard.class);
   private static final Duration OFFER_PERIOD = Duration.ofMillis(500);
 
+  /** How long a disowned server looks for coordinators that have its own history. */
+  private static final long LAST_CALL_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final String server;
   private final ClusterMap kept;
   private final Supplier<ClusterMap> current;
+  private final List<Address> coordinators;
+  private final Loop loop;
+  private final Network network;
   private boolean offering;
+  private long disownedNanos;
+  private boolean disowned;
   private String lastRefusal = "";
 
   /** The kept map is the one that the server's disk has from an earlier run. */
-  MapGuard(String server, ClusterMap kept, Supplier<ClusterMap> current) {
+  MapGuard(
+      String server,
+      ClusterMap kept,
+      Supplier<ClusterMap> current,
+      List<Address> coordinators,
+      Loop loop,
+      Network network) {
+    this.coordinators = coordinators;
+    this.loop = loop;
+    this.network = network;
     this.server = server;
     this.kept = kept;
     this.current = current;
@@ -40,10 +57,13 @@ final class MapGuard {
     return map.version() > 0 ? map : kept;
   }
 
-  void startOffers(List<Address> coordinators, Loop loop, Network network) {
+  void startOffers() {
     loop.every(
         OFFER_PERIOD,
         () -> {
+          if (disowned && current.get().version() == 0) {
+            coordinators.forEach(each -> network.send(each, new MapMessage.Pull(0, false)));
+          }
           if (offering) {
             network.send(
                 coordinators.get(loop.random().nextInt(coordinators.size())), new Probe.Offer());
@@ -61,12 +81,21 @@ final class MapGuard {
     boolean starting = current.get().version() == 0;
     if ((kept.version() == 0 && !known.laidOut())
         || MapMerger.covers(map, known)
-        || (starting && MapMerger.disowns(map, known, server))) {
+        || (starting && MapMerger.disowns(map, known, server) && hasHeardNoCoveringMap())) {
       return admit();
     }
     // A fork is offered too, so that the leader can name this server.
     String conflict = MapMerger.conflict(map, known);
     return refuse(conflict, conflict == null || MapMerger.isFork(map, known, server));
+  }
+
+  /** The other side of a fork may still be running, and has then declared this one lost in vain. */
+  private boolean hasHeardNoCoveringMap() {
+    if (!disowned) {
+      disowned = true;
+      disownedNanos = loop.nowNanos();
+    }
+    return loop.nowNanos() - disownedNanos >= LAST_CALL_NANOS;
   }
 
   /**
@@ -77,7 +106,7 @@ final class MapGuard {
     ClusterMap known = known();
     List<Group> groups = known.groups();
     boolean follows =
-        (step.follows() == null || step.follows().equals(History.endOf(known)))
+        step.mayFollow(known)
             && step.groups().stream()
                 .noneMatch(
                     each ->

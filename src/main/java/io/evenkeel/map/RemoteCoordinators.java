@@ -217,7 +217,8 @@ public final class RemoteCoordinators implements CoordinatorClient {
     return new CoordinatorCalls.Submit(
         Stream.concat(batch.stream().map(Waiting::command), note).toList(),
         ticket,
-        batch.getFirst().canWait());
+        batch.getFirst().canWait(),
+        History.endOf(maps.current()));
   }
 
   private void send(List<Waiting> batch, int attempt) {

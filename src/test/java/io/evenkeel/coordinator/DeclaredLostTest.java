@@ -132,7 +132,30 @@ class DeclaredLostTest extends RestorableCluster {
   }
 
   @Test
-  void soDoesAServerThatOnlyThatSideKnows() {
+  void aServerThatRestartsWhileBothSidesRunStaysWithItsOwnThoughTheOtherHasLostIt() {
+    forkAndHeal(
+        () -> {
+          apply(
+              new Command.DeclareLost(rig.coordinators.get(0).map().serverNamed("server-2").id()));
+          apply(new Command.SetEntry("near", null, "1"));
+        },
+        () -> apply(new Command.SetEntry("far", null, "1")));
+    Rig.Follower server = servers.getLast();
+
+    for (int restart = 0; restart < 10; restart++) {
+      ClusterMap kept = server.maps().current();
+      server.node().crash(false);
+      server = rig.restart(2, kept);
+      rig.world.runFor(LONG);
+
+      assertThat(server.maps().current()).isEqualTo(farMap());
+      assertThat(farMap().serverNamed("server-2").bootId())
+          .isNotEqualTo(kept.serverNamed("server-2").bootId());
+    }
+  }
+
+  @Test
+  void aServerThatOnlyTheOtherSideKnowsIsNamedAndCanBeDeclaredLost() {
     forkAndHeal(new Command.SetEntry("near", null, "1"), new Command.SetEntry("far", null, "1"));
     List.of(1, 2).forEach(rig.coordinators::kill);
     ClusterMap far = servers.getLast().maps().current();

@@ -36,7 +36,7 @@ class GivenUpChangesTest {
     var ticket = (CoordinatorCalls.Ticket) askLeader(new CoordinatorCalls.AskTicket());
     rig.world.runFor(CoordinatorCalls.Ticket.LIFE);
 
-    assertThat(askLeader(new CoordinatorCalls.Submit(List.of(PIN), ticket, false)))
+    assertThat(askLeader(new CoordinatorCalls.Submit(List.of(PIN), ticket, false, null)))
         .isInstanceOf(CoordinatorCalls.NotLeader.class);
     assertThat(rig.leadersMap().pinnedWords()).isEmpty();
   }

@@ -155,7 +155,7 @@ class MapReadTest {
         .calls()
         .call(
             rig.coordinators.address(leader),
-            new CoordinatorCalls.Submit(List.of(command), null, false),
+            new CoordinatorCalls.Submit(List.of(command), null, false, null),
             Duration.ofSeconds(30));
   }
 }

@@ -2,6 +2,8 @@ package io.evenkeel.replication.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.History;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Probe;
@@ -10,14 +12,15 @@ import io.evenkeel.runtime.Loop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * How far each range of hashes had committed when it last acknowledged a write to this router. The
- * coordinators ask before a group restarts, since what they know themselves is some seconds old.
- * Nothing is forgotten, whatever the map says, since the map can be put back too. Confined to the
- * loop.
+ * coordinators ask before a group restarts, since what they know themselves is some seconds old. An
+ * older map makes it forget nothing, since the map can be put back too. The other side of a fork
+ * does, since its logs have other entries in the same places. Confined to the loop.
  */
 final class SeenCommits {
   private record Range(long founding, int group, int depth) {}
@@ -25,11 +28,21 @@ final class SeenCommits {
   private final Loop loop;
   private final MapSource maps;
   private final Map<Range, LogPosition> seen = new LinkedHashMap<>();
+  private ClusterMap followed = ClusterMap.EMPTY;
 
   SeenCommits(Loop loop, Calls calls, MapSource maps) {
     this.loop = loop;
     this.maps = maps;
     calls.serve(Probe.AskCommits.class, loop, ask -> completedFuture(answer(ask)));
+    maps.subscribe(loop, this::follow);
+  }
+
+  private void follow(ClusterMap map) {
+    if (!Objects.equals(History.endOf(followed), History.endOf(map))
+        && History.haveForked(followed, map)) {
+      seen.clear();
+    }
+    followed = map;
   }
 
   void note(LogPosition commit, int depth) {
