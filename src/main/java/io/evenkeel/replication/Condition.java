@@ -38,6 +38,15 @@ public sealed interface Condition {
   /** {@code if_seq_no} and {@code if_primary_term}: the last write must be that one. */
   record IfSeqNo(long seqNo, long term) implements Condition {}
 
+  /**
+   * An update has found its fields as it wants them in that version. Its write stores only stamps,
+   * and counts as having set those fields.
+   */
+  @Since(Unchanged.LEVEL)
+  record Unchanged(IfSeqNo version) implements Condition {
+    public static final int LEVEL = 17;
+  }
+
   /** The id must have been neither written nor found unchanged since it was read so. */
   record Untouched(IfSeqNo version, Stamps stamps) implements Condition {
     public static Untouched since(Listing read) {

@@ -28,6 +28,7 @@ public final class Versions {
     return switch (op.condition()) {
       case Condition.None _ -> canRise(stored);
       case Condition.IfSeqNo version -> isAt(version, stored);
+      case Condition.Unchanged(Condition.IfSeqNo version) -> isAt(version, stored);
       case Condition.NoIndex _ -> false;
       case Condition.Untouched(Condition.IfSeqNo version, Stamps stamps) ->
           stored != null && stored.stamps().equals(stamps) && isAt(version, stored);
@@ -164,7 +165,7 @@ public final class Versions {
     return switch (op.condition()) {
       case Condition.None _ -> current + " is the highest possible";
       case Condition.NoIndex _ -> "there is no such index";
-      case Condition.Untouched _ -> exists ? WRITTEN_LATER : DELETED;
+      case Condition.Untouched _, Condition.Unchanged _ -> exists ? WRITTEN_LATER : DELETED;
       case Condition.Exported _ -> current + " takes precedence over the exported one";
       case Condition.External(long version, boolean orEqual) ->
           "%s is higher %s the one provided [%s]"

@@ -10,6 +10,7 @@ import io.evenkeel.replication.WriteOp.Arrival;
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.sim.SimNode;
+import io.evenkeel.store.Listing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -174,6 +175,24 @@ class SupersededWritesTest {
     written(rig.write(rig.update("a", "merged", "{'pay': 1}", slow)));
     assertThat(rig.write(rig.update("a", "closed", "{'open': false}", slow)))
         .isEqualTo(WriteErrors.LATE);
+  }
+
+  @Test
+  void oneThatItsLeaderConfirmsSupersedesLikeAnyUpdate() {
+    Arrival slow = cameJustNow();
+    Listing read = rig.stored(rig.leader(), "a");
+    var unchanged = new Condition.Unchanged(new Condition.IfSeqNo(read.seqNo(), read.term()));
+    Arrival request = now(rig.otherRouter).setting(Rig.fields("{'open': true}"));
+    WriteOp noop = WriteOp.delete(rig.indexId(), 1, "a", unchanged).arrived(request);
+    WriteOp next = rig.update("a", "next", "{'pay': 1}", request);
+
+    List<WriteResult> results = rig.await(rig.otherRouter.write(List.of(noop, next, noop)));
+
+    assertThat(written(results.getFirst()).seqNo()).isEqualTo(read.seqNo());
+    assertThat(results).extracting(Rig::status).containsExactly(200, 200, 409);
+    superseded(rig.write(rig.update("a", "closed", "{'open': false}", slow)));
+    assertThat(rig.get("a")).isEqualTo("next");
+    rig.settle();
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.evenkeel.replication.log.Dates.Verdict;
 import io.evenkeel.replication.member.FullDisks;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.store.Change;
 import io.evenkeel.store.Edit;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
@@ -111,7 +112,7 @@ final class Sequencer {
       obstacle = Obstacle.DISK_FULL; // Even receipts would fill the disk.
       return null;
     }
-    part.settled().forEach(this::touch);
+    part.settled().forEach(this::settle);
     var items = new ArrayList<Receipt.Item>();
     for (WriteOp op : part.ops()) {
       Receipt.Item item = decide(op, part.ops().subList(items.size() + 1, part.ops().size()));
@@ -150,21 +151,25 @@ final class Sequencer {
     return space.isFull() && op.source() != null;
   }
 
-  private void touch(String id) {
-    long hash = Hashes.of(id);
-    Listing stored = member.log().listingAt(Long.MAX_VALUE, part.indexId(), hash, id);
-    var key = new ListingId(part.indexId(), id);
-    leader.barriers.raise(key, dates.cameAt());
+  private void settle(String id) {
+    leader.barriers.raise(new ListingId(part.indexId(), id), dates.cameAt());
+    Listing stored = member.log().listingAt(Long.MAX_VALUE, part.indexId(), Hashes.of(id), id);
     if (stored != null) {
-      WriteOp.Arrival request = requireNonNull(part.settler());
-      Footprint footprint = leader.footprints.of(key, stored);
-      Stamps touched = dates.touched(request, stored.stamps(), order.isLast(request, footprint));
-      // It supersedes nothing, since its request may yet fail.
-      var step = new Footprint.Step(request.fields(), false, dates.asked(request), commit());
-      leader.footprints.put(key, footprint.after(step, touched));
-      edits.add(new Edit.Touch(part.indexId(), hash, id, touched));
-      leader.recent.add(part.indexId(), hash, touched);
+      // It supersedes nothing, since its request reads the listing again, and may yet fail.
+      touch(stored, requireNonNull(part.settler()), false);
     }
+  }
+
+  private void touch(Listing stored, WriteOp.Arrival request, boolean plain) {
+    var id = new ListingId(part.indexId(), stored.id());
+    Footprint footprint = leader.footprints.of(id, stored);
+    Stamps touched = dates.touched(request, stored.stamps(), order.isLast(request, footprint));
+    var step = new Footprint.Step(request.fields(), plain, dates.asked(request), commit());
+    leader.footprints.put(id, footprint.after(step, touched));
+    written.put(stored.id(), stored.withStamps(touched));
+    edits.add(new Edit.Touch(part.indexId(), stored.hash(), stored.id(), touched));
+    analyses.add(Change.UNANALYSED);
+    leader.recent.add(part.indexId(), stored.hash(), touched);
   }
 
   /** Returns null if the write has to wait. */
@@ -182,6 +187,12 @@ final class Sequencer {
     if (!op.onlyAsks() && !Versions.allow(op, before)) {
       leader.barriers.raise(id, dates.cameAt());
       return Versions.conflict(before);
+    }
+    if (op.condition() instanceof Condition.Unchanged) {
+      leader.barriers.raise(id, dates.cameAt());
+      touch(requireNonNull(before), requireNonNull(op.arrival()), Footprint.isPlain(op));
+      return new Receipt.Item(
+          Receipt.Fate.UPDATED, before.version(), before.seqNo(), before.term());
     }
     Footprint footprint = leader.footprints.of(id, before);
     Verdict verdict = judge(op, footprint);
@@ -208,10 +219,10 @@ final class Sequencer {
     boolean first = before == null;
     if (rewritesLeft > 0) {
       rewritesLeft--;
-      var superseded = (Edit.Write) edits.removeLast();
+      var rewritten = (Edit.Write) edits.removeLast();
       analyses.removeLast();
-      owner = superseded.listing().owner();
-      first = superseded.first();
+      owner = rewritten.listing().owner();
+      first = rewritten.first();
     } else {
       byte[] replaced = before == null ? null : before.source();
       replacedBytes += replaced == null ? 0 : replaced.length;
@@ -322,7 +333,8 @@ final class Sequencer {
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {
-    return op.source() == null && (before == null || before.deleted());
+    return op.source() == null
+        && (before == null || before.deleted() || op.condition() instanceof Condition.Unchanged);
   }
 
   /** It stops at an id that comes a second time, since what that replaces is not stored yet. */

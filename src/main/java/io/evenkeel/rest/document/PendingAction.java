@@ -52,6 +52,7 @@ final class PendingAction {
   private byte @Nullable [] base;
 
   private boolean refusedByMapping;
+  private boolean confirmsNoop;
   private boolean settled;
   private boolean settledAsNoop;
   private int lostRaces;
@@ -166,8 +167,15 @@ final class PendingAction {
     judgedVersion = version;
   }
 
-  /** Turns an update into a write that holds only if the listing is still as it was read. */
-  void baseOn(ReadResult stored) {
+  /**
+   * Turns an update into a write that holds only if the listing is still as it was read.
+   *
+   * @param groupsConfirmNoops whether one that changes nothing can be such a write too. Otherwise
+   *     it rests on its read
+   */
+  void baseOn(ReadResult stored, boolean groupsConfirmNoops) {
+    // It has no conflict to report, so it goes on by reads once its retries are spent.
+    confirmsNoop = groupsConfirmNoops && lostRaces <= action.retries();
     base = stored instanceof ReadResult.Found found ? found.listing().source() : null;
     withUpdate(base == null ? 0 : base.length, changes -> baseOn(stored, changes));
   }
@@ -204,20 +212,18 @@ final class PendingAction {
     }
     byte[] before = Objects.requireNonNull(listing.source());
     byte[] after = changes.applyTo(Json.parseObject(before));
-    if (after == null) {
-      outcome =
-          new ActionResult.Done(
-              index().name(),
-              200,
-              NOOP,
-              listing.version(),
-              listing.seqNo(),
-              listing.term(),
-              0,
-              show(before));
+    if (after == null && confirmsNoop) {
+      source = null;
+      condition = new Condition.Unchanged(new Condition.IfSeqNo(listing.seqNo(), listing.term()));
+    } else if (after == null) {
+      outcome = noop(listing.version(), listing.seqNo(), listing.term());
     } else {
       source = Bytes.of(after).atMost(Limits.LISTING_BYTES, "the updated listing").toArray();
     }
+  }
+
+  private ActionResult noop(long version, long seqNo, long term) {
+    return new ActionResult.Done(index().name(), 200, NOOP, version, seqNo, term, 0, show(base));
   }
 
   /** Checks the listing against the mapping. It may be written once it has no new fields. */
@@ -270,10 +276,13 @@ final class PendingAction {
 
   /** Ends the job, unless it is an update that lost a race and may start again. */
   void finish(WriteResult result) {
-    if (result instanceof WriteResult.PartlySuperseded(Fields more)) {
+    boolean unchanged = condition instanceof Condition.Unchanged;
+    if (unchanged && result instanceof WriteResult.Written stored) {
+      outcome = noop(stored.version(), stored.seqNo(), stored.term());
+    } else if (result instanceof WriteResult.PartlySuperseded(Fields more)) {
       superseded = superseded == null ? more : Fields.union(List.of(superseded, more));
     } else if (isUpdate()
-        && lostRaces < action.retries()
+        && (unchanged || lostRaces < action.retries())
         && result instanceof WriteResult.Failed failed
         && failed.status() == 409) {
       lostRaces++;

@@ -322,7 +322,7 @@ final class Writer {
       for (int i = 0; i < based.size(); i++) {
         PendingAction job = based.get(i);
         ReadResult listing = stored.get(i);
-        job.step(() -> job.baseOn(listing));
+        job.step(() -> job.baseOn(listing, indexes.groupsConfirmNoops()));
       }
       int end =
           based.size() < updates.size() ? jobs.indexOf(updates.get(based.size())) : jobs.size();

@@ -11,6 +11,7 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Intent;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.replication.Condition.NoIndex;
+import io.evenkeel.replication.Condition.Unchanged;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Arrived;
@@ -60,6 +61,10 @@ public final class Indexes {
   public boolean groupsNoteMissingIndexes() {
     ClusterMap map = coordination.map();
     return map.laidOut() && map.featureLevel() >= NoIndex.LEVEL;
+  }
+
+  public boolean groupsConfirmNoops() {
+    return coordination.map().featureLevel() >= Unchanged.LEVEL;
   }
 
   /**

@@ -114,7 +114,7 @@ class PendingActionTest {
       PendingAction upsert =
           afterReading(
               "{\"doc\": {\"pay\": 2}, \"upsert\": {\"pay\": %d}}".formatted(same ? 2 : 0));
-      upsert.baseOn(ReadResult.ABSENT);
+      upsert.baseOn(ReadResult.ABSENT, true);
       assertThat(upsert.fields().plain()).isEqualTo(same);
     }
   }
@@ -150,7 +150,7 @@ class PendingActionTest {
     var job =
         new PendingAction(
             new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 0), null);
-    job.baseOn(found("{\"pay\": 1}"));
+    job.baseOn(found("{\"pay\": 1}"), true);
     assertThat(job.isOpen()).isTrue();
     return job;
   }

@@ -353,6 +353,21 @@ final class PlayedCluster {
     return Map.of(0, START);
   }
 
+  /** A noop's write settles the earlier ones, and conflicts if one of those then commits. */
+  private WriteResult confirmNoop(WriteOp op, Condition.IfSeqNo version) {
+    ReadResult read = reads.apply(op.id());
+    WriteResult.Failed failure = settling.get().get(0);
+    if (failure != null) {
+      return failure;
+    }
+    if (!read.equals(reads.apply(op.id()))) {
+      return Versions.result(op, Versions.conflict(null), 3);
+    }
+    touched.add(op.id());
+    return new WriteResult.Written(
+        WriteResult.Effect.UPDATED, 1, version.seqNo(), version.term(), 3);
+  }
+
   private WriteResult admit(WriteOp op) {
     if (op.onlyAsks()) {
       asked.add(op);
@@ -369,6 +384,9 @@ final class PlayedCluster {
             >= Schema.parse(index.definition()).oldestWritable(index.mappingVersion())) {
       if (index == null && op.condition().equals(Condition.NEVER)) {
         return WriteErrors.LATE; // Every index is deleted after the requests came.
+      }
+      if (op.condition() instanceof Condition.Unchanged(Condition.IfSeqNo version)) {
+        return confirmNoop(op, version);
       }
       if (writtenLater.contains(new ListingId(op.indexId(), op.id()))) {
         return WriteErrors.LATE;

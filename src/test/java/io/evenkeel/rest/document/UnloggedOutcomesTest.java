@@ -19,6 +19,7 @@ import io.evenkeel.store.Stamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,21 @@ class UnloggedOutcomesTest {
 
     assertThat(reopen().status()).isEqualTo(200);
     assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void aNoopHasNoConflictHoweverOftenOtherFieldsChange() {
+    var views = new AtomicInteger();
+    cluster.onSettling(
+        () -> {
+          String source = "{\"open\":true,\"views\":%d}".formatted(views.incrementAndGet());
+          stored = new ReadResult.Found(listing("a", source));
+          return Map.of();
+        });
+
+    assertThat(((ActionResult.Done) reopen()).result()).isEqualTo("noop");
+    assertThat(cluster.touched()).containsExactly("a");
+    assertThat(sent).isEmpty();
   }
 
   @Test

@@ -183,7 +183,10 @@ final class IdHistory {
       case Condition.IfSeqNo(long seqNo, long _) ->
           !before.deletes() && before.result != null && before.result.seqNo() == seqNo;
       case Condition.External(long version, boolean _) -> version > before.number;
-      case Condition.Exported _, Condition.Untouched _, Condition.NoIndex _ ->
+      case Condition.Exported _,
+          Condition.Untouched _,
+          Condition.Unchanged _,
+          Condition.NoIndex _ ->
           throw new AssertionError("no simulated client restores");
     };
   }
