@@ -64,7 +64,7 @@ public final class Coordination {
       "This router has just started. It answers already, and is rehearsing searches for up to 20 s so as to be ready for a full load.";
 
   private static final String OVERTAKEN =
-      "the change may go against a request that reached the cluster after it";
+      "the change goes against a later request, or the coordinators have restarted and cannot rule that out";
 
   private static final int CHECKS_TO_DOUBT = 3;
   private static final long RETEST_MILLIS = 200;

@@ -42,13 +42,13 @@ class PrecedenceTest {
 
   @Test
   void aRequestIsNotLateForItsOwnEntryFromAnEarlierLeader() {
-    var both = new Command.NoteIntent(7, List.of(ABSENT, PRESENT), 0, 0, true);
+    List<Wish> wishes = List.of(PRESENT, Wish.absent(List.of("index", "*", "aliases")));
+    var logged = new Command.NoteIntent(7, wishes, 0, 0, true);
     nowNanos += nanos(2_000);
-    precedence.applied(new Operation.Batch(List.of(CHANGE, both)), ClusterMap.EMPTY);
+    precedence.applied(new Operation.Batch(List.of(CHANGE, logged)), ClusterMap.EMPTY);
 
-    assertThat(admits(new Command.NoteIntent(7, List.of(ABSENT), nanos(2_000), 0, true), 0))
-        .isTrue();
-    assertThat(admits(intent(ABSENT, 2_000, true), 0)).isFalse();
+    assertThat(admits(intent(ABSENT, 2_000, true), 0)).as("another request").isFalse();
+    assertThat(admits(new Command.NoteIntent(7, wishes, nanos(2_000), 0, true), 0)).isTrue();
   }
 
   @Test
