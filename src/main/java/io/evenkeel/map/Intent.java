@@ -34,6 +34,11 @@ public final class Intent {
     this.wishes = wishes;
   }
 
+  /** For a step of a restore. It gives way to no request so far, and none of those undoes it. */
+  public static Intent ofNow(List<Wish> wishes) {
+    return new Intent(new Arrived(Platform.nanoTime(), 0), wishes);
+  }
+
   /** For a change that the cluster makes itself, or that no other can undo. */
   public static Intent none() {
     return new Intent(0, new Arrived(0, 0), List.of());

@@ -104,9 +104,9 @@ public final class NamedBodies {
     return acknowledged();
   }
 
-  /** Stores a body, which it may change, or throws a 400. Blocks. */
+  /** Restores a body, which it may change, or throws a 400. Blocks. */
   public void put(String name, Supplier<ObjectNode> given, boolean overwrites, Permit permit) {
-    put(name, given, overwrites, Intent.none(), permit);
+    put(name, given, overwrites, registry.toRestore(name), permit);
   }
 
   private void put(

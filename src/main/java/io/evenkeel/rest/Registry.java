@@ -90,6 +90,11 @@ public final class Registry<T> {
     return new Intent(request.arrived(), List.of(wish));
   }
 
+  /** That of a restore, as it stores an entry under the key. */
+  public Intent toRestore(String key) {
+    return Intent.ofNow(List.of(Wish.of(pathOf(key), "restored")));
+  }
+
   /**
    * Removes the entries that {@code select} finds for those patterns, by calling {@code remove}
    * with each key. If it finds none, or throws a 404, no earlier request will bring one either.

@@ -11,6 +11,7 @@ import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Intent;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
@@ -127,7 +128,9 @@ public record RestoredIndexes(Indexes indexes) implements RestoreTargets {
                 Schema.parse(Schema.defineRestored(body.getBytes(UTF_8))),
                 plan.note().with(plans.size(), null));
         indexes.change(
-            permit, change -> change.create(plan.name(), schema, Json.object(), nowMillis));
+            Intent.ofNow(Wishes.toCreate(plan.name(), Json.object())),
+            permit,
+            change -> change.create(plan.name(), schema, Json.object(), nowMillis));
         OpenIndex index = indexes.catalog().index(plan.name());
         if (index == null || !belongsTo(plan.note().job(), index)) {
           throw deleted(plan.name());

@@ -123,6 +123,20 @@ class LateChangesTest {
   }
 
   @Test
+  void aDeletionErasesNoIndexThatWasRestoredSince() {
+    play(
+        () -> {
+          run.register("1s");
+          run.snapshot();
+          String restore = "POST /_snapshot/r/s/_restore?wait_for_completion {'indices': 'jobs'}";
+
+          assertThat(race(Holdup.CUT_OFF, "DELETE /jobs", "DELETE /jobs", restore).status())
+              .isEqualTo(429);
+          assertThat(send(1, "GET /jobs/_doc/1").get().status()).isEqualTo(200);
+        });
+  }
+
+  @Test
   void oneClientsChangesAreNeverLate() {
     play(
         () -> {
