@@ -397,14 +397,15 @@ public final class Schema {
     return definition.path("mappings").path("date_detection").asBoolean(true);
   }
 
-  /** How often a field that already existed has had its {@code search_analyzer} changed. */
+  /** How often the analysis settings, or an existing field's {@code search_analyzer}, changed. */
   public int searchAnalyzerChanges() {
     return definition.path("search_analyzer_changes").asInt();
   }
 
   /** Notes in a definition that follows this one whether it makes such a change. */
   void countSearchAnalyzerChange(ObjectNode changed) {
-    if (MappingMerge.changesASearchAnalyzer(definition.get("mappings"), changed.get("mappings"))) {
+    if (MappingMerge.changesASearchAnalyzer(definition.get("mappings"), changed.get("mappings"))
+        || !analysisOf(definition).equals(analysisOf(changed))) {
       changed.put("search_analyzer_changes", searchAnalyzerChanges() + 1);
     }
   }

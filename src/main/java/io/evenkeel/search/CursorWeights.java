@@ -32,30 +32,22 @@ public final class CursorWeights {
   public record Pinned(List<Statistics> statistics, int mark) {}
 
   /** An index, and all but its statistics that decides the scores of one search there. */
-  public record Scoring(IndexInfo index, ScoreBasis basis) {
-    /** What a mark adds to a version. A later period leads to one that is too old to be kept. */
-    private int shift() {
-      int reading = reading(Schema.parse(index.definition()));
-      int hash = Math.floorMod(Hashes.of(reading + " " + basis.newestField()), MARKS);
-      return Math.floorMod(hash + VERSIONS_PER_PERIOD * basis.period(), MARKS);
-    }
-  }
+  public record Scoring(IndexInfo index, ScoreBasis basis) {}
 
   /** Each index's own mark. */
   record Combination(List<Integer> marks) {}
 
   private static final Codec<Combination> COMBINATIONS = Codec.of(Combination.class);
-  private static final int MARKS = (1 << Statistics.VERSION_BITS) - 1;
-
-  /** More than a keeper holds. */
-  private static final int VERSIONS_PER_PERIOD = 512;
+  static final int MARKS = (1 << Statistics.VERSION_BITS) - 1;
 
   private static final LoadingCache<Schema, Integer> READINGS =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(CursorWeights::hashOfReading);
 
   private final StatisticsClients statistics;
+  private final MarkShifts shifts;
 
-  CursorWeights(StatisticsClients statistics) {
+  CursorWeights(StatisticsClients statistics, MarkShifts shifts) {
+    this.shifts = shifts;
     this.statistics = statistics;
   }
 
@@ -89,8 +81,8 @@ public final class CursorWeights {
   }
 
   /** Marks are above 0, as versions are. */
-  static int mark(Scoring scoring, int version) {
-    return timed(shifted(version, scoring.shift()), List.of(scoring));
+  int mark(Scoring scoring, int version) {
+    return timed(shifted(version, shifts.given(scoring)), List.of(scoring));
   }
 
   private static int timed(int weights, List<Scoring> indexes) {
@@ -131,7 +123,7 @@ public final class CursorWeights {
     return mark;
   }
 
-  private static int shifted(int number, int by) {
+  static int shifted(int number, long by) {
     return 1 + Math.floorMod(number - 1 + by, MARKS);
   }
 
@@ -141,7 +133,17 @@ public final class CursorWeights {
   }
 
   private CompletableFuture<Optional<Statistics>> kept(Scoring scoring, int mark) {
-    return of(scoring.index).pinned(shifted(ScoreMarks.weightsOf(mark), -scoring.shift()));
+    var found = CompletableFuture.completedFuture(Optional.<Statistics>empty());
+    for (long shift : shifts.taken(scoring)) {
+      int version = shifted(ScoreMarks.weightsOf(mark), -shift);
+      found =
+          found.thenCompose(
+              sofar ->
+                  sofar.isPresent()
+                      ? CompletableFuture.completedFuture(sofar)
+                      : of(scoring.index).pinned(version));
+    }
+    return found;
   }
 
   /** The newest statistics of an index, once there are any. */

@@ -63,7 +63,7 @@ public final class SearchService {
   private final Track cheap;
   private final Track costly;
   private final StatisticsClients statistics;
-  private final CursorWeights pins;
+  private final CursorWeights weights;
   private final AbsenceWatch absences;
   private final Views views;
 
@@ -91,7 +91,7 @@ public final class SearchService {
     cheap = track.apply(loop, Lane.CHEAP);
     costly = track.apply(costlyLoop, Lane.COSTLY);
     statistics = new StatisticsClients(costlyLoop, calls, maps, topology::allRouters, unpacking);
-    pins = new CursorWeights(statistics);
+    weights = new CursorWeights(statistics, new MarkShifts(loop, maps));
     absences = new AbsenceWatch(costlyLoop, maps);
     views = new Views(costlyLoop, calls, maps, this::checkpoint);
   }
@@ -217,8 +217,7 @@ public final class SearchService {
     return refreshed;
   }
 
-  private static int markOf(
-      IndexInfo index, SearchRequest request, Statistics used, boolean weighsTerms) {
+  private int markOf(IndexInfo index, SearchRequest request, Statistics used, boolean weighsTerms) {
     if (!CursorWeights.applyTo(request.plan())) {
       return 0;
     }
@@ -226,7 +225,7 @@ public final class SearchService {
     if (!weighsTerms) {
       return CursorWeights.unweighedMark(List.of(scoring), request.plan());
     }
-    return used.version() == 0 ? 0 : CursorWeights.mark(scoring, used.version());
+    return used.version() == 0 ? 0 : weights.mark(scoring, used.version());
   }
 
   /**
@@ -245,18 +244,17 @@ public final class SearchService {
             ? CursorWeights.wanted(List.of(scoring), request.plan())
             : 0;
     if (mark == 0) {
-      return lacked ? pins.newest(index) : null;
+      return lacked ? weights.newest(index) : null;
     }
-    boolean suffices =
-        newest.version() != 0 && mark == CursorWeights.mark(scoring, newest.version());
-    return suffices ? null : pins.find(scoring, mark);
+    boolean suffices = newest.version() != 0 && mark == weights.mark(scoring, newest.version());
+    return suffices ? null : weights.find(scoring, mark);
   }
 
   public long nowNanos() {
     return cheap.parts.loop.nowNanos();
   }
 
-  public CursorWeights pins() {
-    return pins;
+  public CursorWeights weights() {
+    return weights;
   }
 }

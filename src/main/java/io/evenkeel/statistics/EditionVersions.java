@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class EditionVersions {
   private static final int FEWEST = 2;
 
-  private static final int MOST = 256;
+  private static final int MOST = Statistics.VERSION_STRIDE / 2;
 
   private static final long BYTES_OF_ALL_INDEXES = 32 << 20;
 

@@ -17,6 +17,12 @@ public final class Statistics implements TermStatistics {
   /** Versions are above 0 and fit in this many bits, so that a paging cursor can carry one. */
   public static final int VERSION_BITS = ScoreMarks.WEIGHT_BITS;
 
+  /**
+   * Versions leap only by multiples of this, and fewer are kept. So no two that are kept differ by
+   * such a multiple.
+   */
+  public static final int VERSION_STRIDE = 512;
+
   static final Statistics NONE = new Statistics(new Published(0, new TermCounts(Map.of(), 0), 0));
 
   /**

@@ -61,6 +61,10 @@ final class VersionNumbers {
     return Hashes.of(bytes, 0, bytes.length) + version;
   }
 
+  private static int leap(RandomGenerator random) {
+    return random.nextInt(LEAST_LEAP, 8 * LEAST_LEAP) & -Statistics.VERSION_STRIDE;
+  }
+
   /** The number of the counts that follow those. It stays the same if they do. */
   int of(TermCounts counts, @Nullable Published newest, RandomGenerator random) {
     int last = newest == null ? noted : newest.version();
@@ -73,7 +77,7 @@ final class VersionNumbers {
       return noted;
     } else {
       // Two servers that both take themselves for the root leap differently.
-      int skipped = last == lastGiven ? 0 : random.nextInt(LEAST_LEAP, 8 * LEAST_LEAP);
+      int skipped = last == lastGiven ? 0 : leap(random);
       lastGiven = 1 + (last + skipped) % ALL;
     }
     return lastGiven;

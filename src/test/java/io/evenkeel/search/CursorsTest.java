@@ -19,7 +19,6 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -123,13 +122,12 @@ class CursorsTest {
   }
 
   @Test
-  @KnownBug(value = "k13-cursor-gets-other-weights", failsAt = "the distinct marks")
   void noMarkStandsForTwoKeptVersionsAsFieldsAreAdded() {
     var marks = new HashSet<Integer>();
     for (int field = 0; field < 1000; field++) {
       var scoring = new CursorWeights.Scoring(INDEX, new ScoreBasis(field, true, 0));
       for (int version = 1; version <= 256; version++) {
-        marks.add(CursorWeights.mark(scoring, version));
+        marks.add(CursorWeights.shifted(version, MarkShifts.counted(scoring)));
       }
     }
 

@@ -216,6 +216,7 @@ class KeepersTest {
     IntStream.range(0, SERVERS).forEach(this::boot);
     int leap = Math.floorMod(newRouter().newest().version() - last, (1 << 24) - 1);
     assertThat(leap).isBetween(1 << 16, 1 << 19);
+    assertThat(leap % Statistics.VERSION_STRIDE).isOne();
   }
 
   @Test

@@ -173,7 +173,7 @@ record MatchPages(
   @Nullable Statistics weights() {
     var none = new NoStatistics();
     return parse(none).needsStatistics() && none.wanted()
-        ? searcher.service().pins().newest(index.info()).join()
+        ? searcher.service().weights().newest(index.info()).join()
         : null;
   }
 

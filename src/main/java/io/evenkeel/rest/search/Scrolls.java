@@ -289,7 +289,7 @@ public record Scrolls(Searcher searcher) {
   }
 
   private ScrollIds ids() {
-    return new ScrollIds(searcher.service().pins().notes());
+    return new ScrollIds(searcher.service().weights().notes());
   }
 
   private RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {

@@ -156,8 +156,8 @@ public record Searcher(
             .toList();
     var found =
         scorings.stream().anyMatch(scoring -> scoring.basis().weighsTerms())
-            ? service.pins().find(scorings, request.plan())
-            : service.pins().unweighed(scorings, request.plan());
+            ? service.weights().find(scorings, request.plan())
+            : service.weights().unweighed(scorings, request.plan());
     return found.isDone() ? found.thenCompose(run) : found.thenComposeAsync(run, caller);
   }
 

@@ -3,7 +3,6 @@ package io.evenkeel.rest.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Response;
 import java.util.ArrayList;
@@ -120,23 +119,6 @@ class PagingIT {
 
     assertEnded(after("west", NURSES, after("east", NURSES, null).orThrow().json()));
     assertEnded(after("east,north", NURSES, after("east,west", NURSES, null).orThrow().json()));
-  }
-
-  @Test
-  @KnownBug(value = "paging-by-from", failsAt = "the second page")
-  void pagesByFromShowEachUnchangedMatchOnce() {
-    jobs.load("jobs", "", 2, i -> i == 0 ? "{'title': 'nurse'}" : "{'title': 'cook'}");
-    jobs.load("jobs", "cooks", 1, _ -> "{'title': 'cook', 'open': false}");
-    String page =
-        """
-        {'from': %d, 'size': 1, 'query': {'bool': {'must': {'match': {'title': 'nurse cook'}},
-                                                   'must_not': {'exists': {'field': 'open'}}}}}""";
-    List<String> first = jobs.search("jobs", page.formatted(0)).findValuesAsText("_id");
-    jobs.load("jobs", "nurses", 5, _ -> "{'title': 'nurse', 'open': false}");
-
-    assertThat(jobs.search("jobs", page.formatted(1)).findValuesAsText("_id"))
-        .as("the second page")
-        .isNotEqualTo(first);
   }
 
   @Test

@@ -1,0 +1,247 @@
+package io.evenkeel.sim.cluster;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.query.plan.PinnedView;
+import io.evenkeel.runtime.DiskSpace.Level;
+import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.store.PinnedVersions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What scrolls hold on the servers: that it lasts while it is needed, and no longer. */
+class PinnedViewsTest {
+  private static final int LISTINGS = 60;
+  private static final int GROUPS = 12;
+  private static final int GRACE_SECONDS = 300;
+  private static final List<Integer> ALL = IntStream.range(0, LISTINGS).boxed().toList();
+
+  private BackupScript run;
+  private int edits;
+  private String padding = "";
+
+  @Test
+  void aServerThatWasAwayAtTheStartCanCarryAScrollAlone() {
+    play(
+        () -> {
+          List<ServerProcess> servers = run.cluster.servers;
+          servers.getFirst().kill();
+          run.pass(5);
+          JsonNode first = begin("10m");
+          edit();
+          servers.getFirst().start();
+          rest();
+          for (ServerProcess other : servers.subList(1, 3)) {
+            other.kill();
+            other.disk = new MemoryDisk();
+            other.start();
+            rest();
+          }
+
+          assertThat(readOn(first)).isEqualTo(ALL);
+        });
+  }
+
+  @Test
+  void aScrollOutlivesSplitsAndEveryServerThatSawItBegin() {
+    play(
+        () -> {
+          JsonNode first = begin("1h");
+          edit();
+          List<ServerInfo> founders = run.cluster.map().servers();
+          IntStream.range(0, 3).forEach(_ -> run.cluster.addServer());
+          run.operator.order(new Command.WantGroups(2 * GROUPS), _ -> {});
+          await(() -> run.cluster.map().groups().size() >= 2 * GROUPS);
+          founders.forEach(each -> run.operator.drain(run.cluster.at(each), each.id()));
+          await(
+              () ->
+                  founders.stream()
+                      .allMatch(each -> run.cluster.map().groupsOf(each.id()).isEmpty()));
+          founders.forEach(each -> run.cluster.at(each).kill());
+          edit();
+
+          assertThat(readOn(first)).isEqualTo(ALL);
+        });
+  }
+
+  @Test
+  void eachPageRenewsAScrollAndAnIdleOneExpiresWithAllThatItKept() {
+    play(
+        () -> {
+          JsonNode page = begin("1m");
+          edit();
+          for (int pages = 0; pages < 2; pages++) {
+            run.pass(50 + GRACE_SECONDS);
+            page = next(page).json();
+            assertThat(page.at("/hits/hits")).hasSize(10);
+          }
+          run.pass(70 + GRACE_SECONDS);
+
+          assertThat(kept()).allMatch(each -> each.groups().isEmpty() && each.bytes() == 0);
+          assertThat(next(page).status()).isEqualTo(404);
+        });
+  }
+
+  @Test
+  void aPauseOfEveryServerEndsNoScroll() {
+    play(
+        () -> {
+          JsonNode first = begin("1m");
+          edit();
+          run.cluster.servers.forEach(each -> each.node.pause());
+          run.pass(2 * GRACE_SECONDS);
+          run.cluster.servers.forEach(each -> each.node.resume());
+          rest();
+
+          assertThat(readOn(first)).isEqualTo(ALL);
+        });
+  }
+
+  @Test
+  void aScrollKeepsOneVersionOfAListingAndAClearedOneNone() {
+    play(
+        () -> {
+          padding = "x".repeat(1000);
+          edit();
+          edit();
+          JsonNode lasting = begin("1h");
+          edit();
+          long once = kept().getFirst().bytes();
+          edit();
+          assertThat(kept().getFirst().bytes()).isEqualTo(once).isGreaterThan(1000L * LISTINGS);
+
+          JsonNode brief = begin("1h");
+          edit();
+          assertThat(kept().getFirst().bytes()).isGreaterThan(once);
+          run.ok("DELETE", "/_search/scroll", idOf(brief));
+          run.pass(5);
+          assertThat(kept()).allMatch(each -> each.bytes() == once);
+
+          assertThat(readOn(lasting)).isEqualTo(ALL);
+          run.pass(GRACE_SECONDS + 10);
+          assertThat(kept()).allMatch(each -> each.groups().isEmpty());
+        });
+  }
+
+  @Test
+  void aDeletedIndexKeepsNothing() {
+    play(
+        () -> {
+          begin("1h");
+          edit();
+          run.ok("DELETE", "/ads", "");
+          run.pass(5);
+
+          assertThat(kept()).allMatch(each -> each.groups().isEmpty());
+        });
+  }
+
+  @Test
+  void fullDisksEndTheScrollsThatKeepMuchAndCanStillBeReadOut() {
+    play(
+        () -> {
+          padding = " ".repeat(300_000);
+          edit();
+          JsonNode first = begin("1h");
+          padding = "";
+          edit();
+          run.cluster.servers.forEach(each -> each.disk.space = Level.FULL);
+          run.pass(5);
+
+          assertThat(kept()).allMatch(each -> each.groups().isEmpty());
+          assertThat(next(first).toString()).contains("404", "no room");
+          assertThat(readOn(begin("1m"))).isEqualTo(ALL);
+        });
+  }
+
+  @Test
+  void onlySoManyScrollsAreOpenAndFinishedOnesMakeWay() {
+    play(
+        () -> {
+          JsonNode first = begin("1h");
+          IntStream.range(1, 2000)
+              .forEach(
+                  _ -> {
+                    run.client.send(
+                        SnapshotRun.call("GET", "/ads/_search?scroll=1h", ""), _ -> {}, () -> {});
+                    run.world.runUntil(run.client::idle, SeededRun.RECOVERY_LIMIT);
+                  });
+          assertThat(run.send("GET", "/ads/_search?scroll=1h", "").toString())
+              .contains("429", "at most 2000 scrolls");
+
+          assertThat(readOn(first)).isEqualTo(ALL);
+          assertThat(run.send("GET", "/ads/_search?scroll=1h", "").status()).isEqualTo(200);
+        });
+  }
+
+  private void play(Runnable events) {
+    run =
+        new BackupScript(
+            _ -> new SimCluster.Shape(1, 3, 1, GROUPS, 3, 2),
+            _ -> {
+              await(() -> run.cluster.map().featureLevel() >= PinnedView.LEVEL);
+              edit();
+              events.run();
+            });
+    run.run();
+  }
+
+  private void await(BooleanSupplier condition) {
+    run.cluster.await(condition, SeededRun.RECOVERY_LIMIT, () -> "" + run.cluster.unrest());
+  }
+
+  private void rest() {
+    run.cluster.awaitRest(SeededRun.RECOVERY_LIMIT);
+    run.pass(5);
+  }
+
+  private List<PinnedVersions> kept() {
+    return run.cluster.servers.stream().map(each -> each.run().store().pinned).toList();
+  }
+
+  /** Writes every listing, and turns their order around. */
+  private void edit() {
+    int sign = edits++ % 2 == 0 ? 1 : -1;
+    String bulk =
+        ALL.stream()
+            .map(
+                id ->
+                    "{'index': {'_id': '%d'}}\n{'pay': %d, 'text': '%s'}\n"
+                        .formatted(id, sign * id, padding))
+            .collect(joining());
+    assertThat(run.ok("POST", "/ads/_bulk", bulk).findValue("error")).isNull();
+  }
+
+  /** In order of id, as numbers. */
+  private JsonNode begin(String keepAlive) {
+    String order = edits % 2 == 1 ? "asc" : "desc";
+    return run.ok(
+        "GET", "/ads/_search?_source=false&sort=pay:%s&scroll=%s".formatted(order, keepAlive), "");
+  }
+
+  private static String idOf(JsonNode page) {
+    return "{'scroll_id': %s}".formatted(page.get("_scroll_id"));
+  }
+
+  private Answer next(JsonNode page) {
+    return run.send("POST", "/_search/scroll", idOf(page));
+  }
+
+  private List<Integer> readOn(JsonNode first) {
+    var ids = new ArrayList<Integer>();
+    for (JsonNode page = first;
+        !page.at("/hits/hits").isEmpty();
+        page = run.ok("POST", "/_search/scroll", idOf(page))) {
+      page.at("/hits/hits").forEach(hit -> ids.add(hit.path("_id").asInt()));
+    }
+    return ids;
+  }
+}
