@@ -89,7 +89,7 @@ final class Feed {
   }
 
   /** How far the log shows in an index that has got to that position. */
-  private long reached(int group, long indexed) {
+  long reached(int group, long indexed) {
     Fed fed = groups.get(group);
     return fed == null || indexed < fed.changed ? indexed : Math.max(indexed, fed.seen);
   }

@@ -308,6 +308,12 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     return feed == null ? NOT_READY : feed.searchablePosition(group);
   }
 
+  /** How far a log shows in a view of the edition. Later entries may have nothing for its index. */
+  public long reached(Edition edition, View.Progress progress) {
+    Feed feed = feeds.get(edition);
+    return feed == null ? progress.position() : feed.reached(progress.copy(), progress.position());
+  }
+
   @Override
   public long furthestSearched(int group, long indexId) {
     long furthest = NOT_READY;

@@ -22,6 +22,8 @@ final class Snapshot {
 
   private record ScopeKey(long mapVersion, List<Share> shares, long backlogRevision) {}
 
+  private record Copy(int group, GroupProgress mark) {}
+
   private final long indexId;
   private final ServedListings served;
   private final List<LiveSegment> segments = new ArrayList<>();
@@ -61,7 +63,7 @@ final class Snapshot {
   ServedListings served(ClusterMap asOf, int server, List<Integer> groups, Backlog backlog) {
 
     List<Integer> answered =
-        groups.stream().filter(group -> answers(asOf, group, backlog)).toList();
+        groups.stream().filter(group -> !answering(asOf, group, backlog).isEmpty()).toList();
     boolean whole = answered.size() == groups.size();
     List<LiveSegment> all = sharesOf(server, groups, asOf);
     long count = ServedListings.countOf(whole ? all : sharesOf(server, answered, asOf));
@@ -129,29 +131,36 @@ final class Snapshot {
 
   private View.Scope newScope(ClusterMap asOf, List<Share> shares, Backlog backlog) {
     List<Integer> refused = new ArrayList<>(0);
+    List<View.Progress> progress = new ArrayList<>(shares.size());
     Map<Integer, Selection.Owners> owners = new HashMap<>();
     for (Share share : shares) {
       int group = share.group();
       if (refused.contains(group)) {
         continue;
       } else if (!owners.containsKey(group)) {
-        if (!answers(asOf, group, backlog)) {
+        List<Copy> copies = answering(asOf, group, backlog);
+        if (copies.isEmpty()) {
           refused.add(group);
           continue;
+        }
+        for (Copy copy : copies) {
+          progress.add(new View.Progress(group, copy.group, copy.mark.position()));
         }
         owners.put(group, ownersIn(asOf, group, new HashSet<>()));
       }
       owners.get(group).servers().add(share.owner());
     }
     return new View.Scope(
-        ShownSegment.of(segments, new Selection(asOf.ranges().atDepth(0), owners)), refused);
+        ShownSegment.of(segments, new Selection(asOf.ranges().atDepth(0), owners)),
+        refused,
+        progress);
   }
 
-  private boolean answers(ClusterMap asOf, int group, Backlog backlog) {
+  /** The copies that answer for a group as of that map, or none if it cannot be answered. */
+  private List<Copy> answering(ClusterMap asOf, int group, Backlog backlog) {
     if (asOf.index(indexId) == null || group >= asOf.groups().size()) {
-      return false;
+      return List.of();
     }
-    record Copy(int group, GroupProgress mark) {}
     List<Copy> copies =
         asOf.ranges()
             .cover(
@@ -168,10 +177,10 @@ final class Snapshot {
     long generation = asOf.group(group).generation();
     for (Copy copy : copies) {
       if (!answers(generation, copy.group, copy.mark, backlog)) {
-        return false;
+        return List.of();
       }
     }
-    return !copies.isEmpty();
+    return copies;
   }
 
   private static boolean answers(long generation, int group, GroupProgress mark, Backlog backlog) {

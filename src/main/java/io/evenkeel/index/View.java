@@ -15,7 +15,15 @@ import java.util.function.Consumer;
  */
 public final class View implements AutoCloseable {
   /** What all views of the same shares of one snapshot have in common. */
-  record Scope(List<ShownSegment> segments, List<Integer> refused) {}
+  record Scope(List<ShownSegment> segments, List<Integer> refused, List<Progress> progress) {}
+
+  /**
+   * Up to which position of a group's log it shows the writes.
+   *
+   * @param copy the group whose log that is. It is another if this server is a split behind or
+   *     ahead
+   */
+  public record Progress(int group, int copy, long position) {}
 
   private final Snapshot snapshot;
   private final Scope scope;
@@ -30,13 +38,19 @@ public final class View implements AutoCloseable {
 
   /** A view of an index that is not here, which refuses every share. */
   static View refusing(List<Share> wanted) {
-    var scope = new Scope(List.of(), wanted.stream().map(Share::group).distinct().toList());
+    var scope =
+        new Scope(List.of(), wanted.stream().map(Share::group).distinct().toList(), List.of());
     return new View(Snapshot.nothing(0), scope, () -> {});
   }
 
   /** The wanted groups that cannot be answered at that version. Searches see none of them. */
   public List<Integer> refused() {
     return scope.refused();
+  }
+
+  /** That of the groups which it answers. */
+  public List<Progress> progress() {
+    return scope.progress();
   }
 
   /**

@@ -27,8 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Completes a copy that was pinned after it had passed the view's boundary, as one is whose server
- * was away. It has kept what was replaced since, and takes what was replaced before from a peer.
+ * Completes a copy that was pinned after it had passed the view's start, as one is whose server was
+ * away. It has kept what was replaced since, and takes what was replaced before from a peer.
  * Thread-safe.
  */
 final class Backfill {
@@ -108,7 +108,7 @@ final class Backfill {
   private CompletableFuture<Outcome> fill(Gap gap) {
     ClusterMap map = maps.current();
     Pin pin = store.pinned.pin(gap.group, gap.view);
-    if (pin == null || pin.covers(pin.to()) || gap.group >= map.groups().size()) {
+    if (pin == null || pin.isWhole() || gap.group >= map.groups().size()) {
       return completedFuture(Outcome.LATER);
     }
     Ranges own;
@@ -162,7 +162,8 @@ final class Backfill {
 
   private CompletableFuture<Outcome> take(
       Address peer, int group, Pin pin, long firstHash, long lastHash) {
-    var ask = new AskVersions(pin.view(), pin.indexId(), pin.to(), pin.from(), firstHash, lastHash);
+    var ask =
+        new AskVersions(pin.view(), pin.indexId(), pin.span(), pin.from(), firstHash, lastHash);
     return calls
         .call(peer, ask, ViewTiming.CALL)
         .exceptionally(
@@ -193,14 +194,16 @@ final class Backfill {
   private Versions answer(AskVersions ask) {
     try (PinnedReader copy =
         PinnedReader.having(store, maps.current().ranges(), ask.firstHash(), ask.view())) {
-      if (copy == null || !copy.covers(ask.boundary())) {
+      long start = ask.span().start();
+      if (copy == null || !copy.covers(new Pin.Span(start, start))) {
         return new Versions(null, false);
-      } else if (!copy.has(ask.lastHash()) || copy.nextSeqNo(ask.indexId()) < ask.upTo()) {
+      } else if (!copy.covers(ask.span())
+          || !copy.has(ask.lastHash())
+          || copy.nextSeqNo(ask.indexId()) < ask.upTo()) {
         return new Versions(null, true);
       }
       return new Versions(
-          copy.page(ask.boundary(), ask.indexId(), ask.firstHash(), ask.lastHash(), PAGE_BYTES),
-          true);
+          copy.page(ask.span(), ask.indexId(), ask.firstHash(), ask.lastHash(), PAGE_BYTES), true);
     }
   }
 }

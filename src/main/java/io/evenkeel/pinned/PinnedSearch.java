@@ -3,11 +3,14 @@ package io.evenkeel.pinned;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.index.Edition;
+import io.evenkeel.index.ServerIndexes;
+import io.evenkeel.index.View;
 import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.query.plan.Plan;
@@ -32,27 +35,43 @@ public final class PinnedSearch {
   private final RecordStore store;
   private final ViewKeeper keeper;
   private final PlacesRoom room;
+  private final Readiness readiness;
 
-  private PinnedSearch(RecordStore store, ViewKeeper keeper, PlacesRoom room) {
+  private PinnedSearch(RecordStore store, ViewKeeper keeper, PlacesRoom room, Readiness readiness) {
     this.store = store;
     this.keeper = keeper;
     this.room = room;
+    this.readiness = readiness;
   }
 
   /** The loop reads the disk, so it must be one that nothing else uses. */
   public static PinnedSearch start(
-      int self, Loop loop, Calls calls, MapSource maps, RecordStore store) {
+      int self, Loop loop, Calls calls, MapSource maps, RecordStore store, ServerIndexes indexes) {
     var room = new PlacesRoom(loop, HeapShare.PINNED_PLACES.mostBytes());
     return new PinnedSearch(
-        store, new ViewKeeper(self, loop, calls, maps, store, room::forget), room);
+        store,
+        new ViewKeeper(self, loop, calls, maps, store, room::forget),
+        room,
+        new Readiness(store, indexes));
   }
 
-  /** As {@link Kernel#search}, for a plan whose post filter is {@link Node.Pinned}. */
-  public void search(
-      List<ShownSegment> segments, long indexId, ClusterMap asOf, Plan asked, AnswerWriter out) {
+  /** As {@link View#search}, for a plan whose post filter is {@link Node.Pinned}. */
+  public void search(View shares, long indexId, ClusterMap asOf, Plan asked, AnswerWriter out) {
     var pinned = (Node.Pinned) requireNonNull(asked.postFilter());
+    keeper.use(indexId, pinned.view());
+    IndexInfo index = requireNonNull(asOf.index(indexId));
+    readiness.require(shares, Edition.searched(index), pinned.view().start());
+    shares.read(segments -> search(segments, index, asOf.ranges(), pinned, asked, out));
+  }
+
+  private void search(
+      List<ShownSegment> segments,
+      IndexInfo index,
+      Ranges ranges,
+      Node.Pinned pinned,
+      Plan asked,
+      AnswerWriter out) {
     PinnedView view = pinned.view();
-    keeper.use(indexId, view);
     Plan plan = asked.withPostFilter(pinned.filter() instanceof Node.All ? null : pinned.filter());
     var before = new Node.Before(view.start(), true);
     var untouched = new ArrayList<ShownSegment>();
@@ -66,12 +85,12 @@ public final class PinnedSearch {
       Kernel.search(segments, plan, out);
       return;
     }
-    IndexInfo index = requireNonNull(asOf.index(indexId));
     room.use(
-        new PlacesRoom.Key(view.id(), pinned.search(), Edition.searched(index).number()),
+        new PlacesRoom.Key(
+            view.id(), view.seal() != null, pinned.search(), Edition.searched(index).number()),
         places -> {
           var hits = new EditedHits(edited, plan, places);
-          hits.rank(new PlaceFinder(store, keeper, asOf.ranges(), index, view, plan));
+          hits.rank(new PlaceFinder(store, keeper, ranges, index, view, plan));
           if (!plan.aggs().isEmpty()) {
             Stream<ShownSegment> counted =
                 IntStream.range(0, segments.size())

@@ -1,6 +1,7 @@
 package io.evenkeel.pinned;
 
 import io.evenkeel.index.ListingsIndex;
+import io.evenkeel.index.Recheck;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.pinned.EditedHits.Unplaced;
@@ -10,7 +11,9 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.Pin;
 import io.evenkeel.store.PinnedReader;
+import io.evenkeel.store.PinnedVersions.Kept;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
@@ -54,16 +57,35 @@ record PlaceFinder(
     }
   }
 
+  /** Its version at the view's start, unless it had none, or did not match up to the seal. */
   private @Nullable Listing versionInView(Unplaced listing, List<PinnedReader> opened) {
     long hash = Hashes.of(listing.id());
-    long boundary = view.start().nextOfHash(hash);
+    long start = view.start().nextOfHash(hash);
+    var span = new Pin.Span(start, view.seal() == null ? start : view.seal().nextOfHash(hash));
     PinnedReader copy = copyWith(hash, opened);
-    if (!copy.covers(boundary)) {
+    if (!copy.covers(span)) {
       throw keeper.lacking(copy.group(), view.id());
     } else if (copy.nextSeqNo(index.id()) <= listing.seqNo()) {
-      throw ViewErrors.fetching(copy.group()); // It has just been replaced by an older one.
+      throw ViewErrors.unavailable(copy.group()); // It has just been replaced by an older one.
     }
-    return copy.versionAt(boundary, index.id(), hash, listing.id());
+    List<Kept> versions = copy.versions(span, index.id(), hash, listing.id());
+    if (versions.isEmpty() || versions.getFirst().listing().seqNo() >= start) {
+      return null;
+    }
+    // A deletion is not kept, so it shows as a gap between two versions.
+    long next = versions.getFirst().replacedAt();
+    for (Kept later : versions.subList(1, versions.size())) {
+      if (later.listing().seqNo() != next || !matches(later.listing())) {
+        return null;
+      }
+      next = later.replacedAt();
+    }
+    return next >= span.end() || next == listing.seqNo() ? versions.getFirst().listing() : null;
+  }
+
+  private boolean matches(Listing version) {
+    return Recheck.hit(Schema.parse(index.definition()), plan.withAfter(List.of()), version)
+        != null;
   }
 
   private PinnedReader copyWith(long hash, List<PinnedReader> opened) {
@@ -74,7 +96,7 @@ record PlaceFinder(
     }
     PinnedReader copy = PinnedReader.having(store, ranges, hash, view.id());
     if (copy == null) {
-      throw ViewErrors.fetching(ranges.groupOf(hash));
+      throw ViewErrors.unavailable(ranges.groupOf(hash));
     }
     opened.add(copy);
     return copy;

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 /** The {@link Places} of one server's searches, within a share of its heap. Thread-safe. */
 final class PlacesRoom {
   /** Places hold for one search of a view, as one edition of the index reads its listings. */
-  record Key(long view, long search, int edition) {}
+  record Key(long view, boolean sealed, long search, int edition) {}
 
   private static final class Entry {
     final Places places = new Places(Platform.random().nextLong());

@@ -7,8 +7,10 @@ final class ViewErrors {
   /** It has worked out some places, and more are left. The router asks again at once. */
   static final String PLACING = "pinned_view_busy_exception";
 
-  /** It lacks versions that another member may have. The router asks again for a while. */
-  static final String FETCHING = "pinned_view_unavailable_exception";
+  /** It is behind, or lacks versions that a peer may have. The router asks again for a while. */
+  static final String UNAVAILABLE = "pinned_view_unavailable_exception";
+
+  static final String ENDED = "search_context_missing_exception";
 
   private ViewErrors() {}
 
@@ -16,16 +18,15 @@ final class ViewErrors {
     return new ApiException(503, PLACING, "a server is reading the scroll's edited listings");
   }
 
-  static ApiException fetching(int group) {
+  static ApiException unavailable(int group) {
     return new ApiException(
         503,
-        FETCHING,
+        UNAVAILABLE,
         "no server has yet given the listings of group %d as they were at the scroll's start. Send the same id again"
             .formatted(group));
   }
 
   static ApiException ended(String cause) {
-    return new ApiException(
-        404, "search_context_missing_exception", cause + ". Start again from the first page");
+    return new ApiException(404, ENDED, cause + ". Start again from the first page");
   }
 }

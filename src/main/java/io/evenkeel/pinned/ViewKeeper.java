@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.evenkeel.map.Checkpoint;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
@@ -12,6 +13,7 @@ import io.evenkeel.pinned.ViewMessages.CloseViews;
 import io.evenkeel.pinned.ViewMessages.Holding;
 import io.evenkeel.pinned.ViewMessages.InUse;
 import io.evenkeel.pinned.ViewMessages.OpenView;
+import io.evenkeel.pinned.ViewMessages.UseView;
 import io.evenkeel.pinned.ViewMessages.ViewOpened;
 import io.evenkeel.pinned.ViewMessages.ViewsClosed;
 import io.evenkeel.pinned.ViewMessages.ViewsInUse;
@@ -20,6 +22,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Pin;
+import io.evenkeel.store.Pin.Span;
 import io.evenkeel.store.PinnedReader;
 import io.evenkeel.store.RecordStore;
 import java.util.ArrayList;
@@ -77,6 +80,13 @@ final class ViewKeeper {
     backfill = new Backfill(self, loop, calls, maps, store);
     sweeper = new Sweeper(loop, store.pinned);
     calls.serve(OpenView.class, loop, this::open);
+    calls.serve(
+        UseView.class,
+        loop,
+        ask -> {
+          use(ask.indexId(), ask.view());
+          return completedFuture(true);
+        });
     calls.serve(CloseViews.class, loop, ask -> completedFuture(close(ask)));
     calls.serve(ViewsInUse.class, loop, told -> completedFuture(hear(told)));
     loop.every(ViewTiming.TICK, this::tick);
@@ -94,27 +104,27 @@ final class ViewKeeper {
     List<Integer> groups = groups();
     for (int group : groups) {
       if (store.pinned.pin(group, ask.view()) == null) {
-        var _ = store.pinned.pin(group, ask.view(), ask.indexId(), Pin.OPEN, 0);
+        var _ =
+            store.pinned.pin(
+                group, ask.view(), ask.indexId(), new Span(Span.UNKNOWN, Span.UNKNOWN), 0);
       }
     }
-    // A disk that has no room for a pin has none for an edit either, and can still be read out.
-    boolean frozen = store.takesNoWrites();
-    return (frozen ? completedFuture(null) : store.sync())
-        .thenApplyAsync(_ -> opened(groups, ask, frozen), loop);
+    return store.hasNoRoom()
+        ? completedFuture(new ViewOpened(List.of(), true))
+        : store.sync().thenApplyAsync(_ -> opened(groups, ask), loop);
   }
 
-  private ViewOpened opened(List<Integer> groups, OpenView ask, boolean frozen) {
+  private ViewOpened opened(List<Integer> groups, OpenView ask) {
     var copies = new ArrayList<Holding>();
     for (int group : groups) {
       try (PinnedReader copy = PinnedReader.of(store, maps.current().ranges(), group, ask.view())) {
         Pin pin = copy == null ? null : copy.pin();
-        if (copy != null && (pin != null || frozen)) {
-          long from = pin == null ? copy.nextSeqNo(ask.indexId()) : pin.from();
-          copies.add(new Holding(group, copy.depth(), from));
+        if (copy != null && pin != null) {
+          copies.add(new Holding(group, copy.depth(), pin.from(), copy.nextSeqNo(ask.indexId())));
         }
       }
     }
-    return new ViewOpened(copies);
+    return new ViewOpened(copies, false);
   }
 
   /** Views that have only their grace left make way for a new one. */
@@ -141,11 +151,7 @@ final class ViewKeeper {
   private ViewsClosed close(CloseViews ask) {
     List<Long> views = ask.views() == null ? List.copyOf(leftMillis.keySet()) : ask.views();
     int known = (int) views.stream().filter(leftMillis::containsKey).count();
-    if (ask.atOnce()) {
-      end(views, "this scroll has been cleared");
-    } else {
-      views.forEach(view -> leftMillis.replace(view, GRACE_MILLIS));
-    }
+    end(views, "this scroll has been cleared");
     return new ViewsClosed(known);
   }
 
@@ -173,21 +179,39 @@ final class ViewKeeper {
     if (why != null) {
       throw ViewErrors.ended(why);
     }
-    leftMillis.put(view.id(), view.keepMillis() + GRACE_MILLIS);
+    Checkpoint seal = view.seal();
+    if (seal == null) {
+      leftMillis.merge(view.id(), GRACE_MILLIS + TICK_MILLIS, Math::max);
+    } else {
+      leftMillis.put(view.id(), view.keepMillis() + GRACE_MILLIS);
+    }
     for (int group : groups()) {
-      hold(group, view.id(), indexId, view.start().nextOfGroup(group), view.keepMillis());
+      long end = seal == null ? Span.UNKNOWN : seal.nextOfGroup(group);
+      hold(
+          group,
+          view.id(),
+          indexId,
+          new Span(view.start().nextOfGroup(group), end),
+          view.keepMillis());
     }
   }
 
-  private void hold(int group, long view, long indexId, long boundary, long keepMillis) {
+  private void hold(int group, long view, long indexId, Span span, long keepMillis) {
     Pin pin = store.pinned.pin(group, view);
-    if (pin == null || pin.to() != boundary || pin.keepMillis() != keepMillis) {
+    if (pin == null || !pin.span().equals(span) || pin.keepMillis() != keepMillis) {
       var _ =
           store
               .pinned
-              .pin(group, view, indexId, boundary, keepMillis)
-              .thenRun(() -> backfill.fill(group, view));
-    } else if (!pin.covers(boundary)) {
+              .pin(group, view, indexId, span, keepMillis)
+              .thenRun(() -> fillIfNeeded(group, view));
+    } else {
+      fillIfNeeded(group, view);
+    }
+  }
+
+  private void fillIfNeeded(int group, long view) {
+    Pin pin = store.pinned.pin(group, view);
+    if (pin != null && !pin.isWhole()) {
       backfill.fill(group, view);
     }
   }
@@ -197,7 +221,7 @@ final class ViewKeeper {
     return backfill.isLost(group, view)
         ? ViewErrors.ended(
             "this scroll has expired, and some of its listings have been written since it began")
-        : ViewErrors.fetching(group);
+        : ViewErrors.unavailable(group);
   }
 
   private boolean hear(ViewsInUse told) {
@@ -207,8 +231,8 @@ final class ViewKeeper {
         // It loses a tick on the way, or two servers would keep it alive between them.
         leftMillis.merge(each.view(), each.leftMillis() - TICK_MILLIS, Math::max);
         Pin own = store.pinned.pin(each.group(), each.view());
-        if (own == null || own.to() == Pin.OPEN || !own.covers(each.boundary())) {
-          hold(each.group(), each.view(), each.indexId(), each.boundary(), each.keepMillis());
+        if (own == null || !own.span().hasEnd() || !own.covers(each.span())) {
+          hold(each.group(), each.view(), each.indexId(), each.span(), each.keepMillis());
         }
       }
     }
@@ -226,8 +250,8 @@ final class ViewKeeper {
         long left = leftMillis.computeIfAbsent(pin.view(), _ -> pin.keepMillis() + GRACE_MILLIS);
         if (map.hasDeleted(pin.indexId()) || ended.getIfPresent(pin.view()) != null) {
           over.add(pin.view());
-        } else if (pin.to() != Pin.OPEN && pin.covers(pin.to()) && group < map.groups().size()) {
-          var use = new InUse(group, pin.view(), pin.indexId(), pin.to(), pin.keepMillis(), left);
+        } else if (pin.span().hasEnd() && pin.isWhole() && group < map.groups().size()) {
+          var use = new InUse(group, pin.view(), pin.indexId(), pin.span(), pin.keepMillis(), left);
           Backfill.serversOf(map.group(group))
               .filter(peer -> peer != self && left > GRACE_MILLIS - 2 * TICK_MILLIS)
               .forEach(peer -> news.computeIfAbsent(peer, _ -> new ArrayList<>()).add(use));

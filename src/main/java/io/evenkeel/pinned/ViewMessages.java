@@ -2,6 +2,7 @@ package io.evenkeel.pinned;
 
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.runtime.NodeRequest;
+import io.evenkeel.store.Pin;
 import io.evenkeel.store.PinnedReader;
 import io.evenkeel.wire.Since;
 import java.util.List;
@@ -11,26 +12,32 @@ import org.jspecify.annotations.Nullable;
 final class ViewMessages {
   private ViewMessages() {}
 
-  /** Has a server keep all that is replaced in an index, until it learns the view's boundaries. */
+  /** Has a server keep all that is replaced in an index, until it learns the view's span. */
   @Since(PinnedView.LEVEL)
   record OpenView(long view, long indexId) implements NodeRequest<ViewOpened> {}
 
-  /** Says that the pins are durable. */
+  /**
+   * Says that the pins are durable.
+   *
+   * @param full whether there are none, since the disk has no room for any write
+   */
   @Since(PinnedView.LEVEL)
-  record ViewOpened(List<Holding> copies) {}
+  record ViewOpened(List<Holding> copies, boolean full) {}
 
-  /** A copy of that depth can tell any boundary from that one on. */
-  record Holding(int group, int depth, long from) {}
+  /** A copy of that depth has kept what was replaced from one sequence number up to the next. */
+  record Holding(int group, int depth, long from, long nextSeqNo) {}
+
+  /** Counts as a search of the view. */
+  @Since(PinnedView.LEVEL)
+  record UseView(long indexId, PinnedView view) implements NodeRequest<Boolean> {}
 
   /**
    * The reply is how many of them the server had.
    *
    * @param views null for all
-   * @param atOnce whether they end now, and not only once their grace is over
    */
   @Since(PinnedView.LEVEL)
-  record CloseViews(@Nullable List<Long> views, boolean atOnce)
-      implements NodeRequest<ViewsClosed> {}
+  record CloseViews(@Nullable List<Long> views) implements NodeRequest<ViewsClosed> {}
 
   @Since(PinnedView.LEVEL)
   record ViewsClosed(int count) {}
@@ -45,16 +52,16 @@ final class ViewMessages {
   }
 
   record InUse(
-      int group, long view, long indexId, long boundary, long keepMillis, long leftMillis) {}
+      int group, long view, long indexId, Pin.Span span, long keepMillis, long leftMillis) {}
 
   /**
-   * Asks for the versions in a range of hashes that were current at a boundary.
+   * Asks for the versions in a range of hashes that a span needs.
    *
    * @param upTo the asker has kept those that were replaced from this sequence number on
    */
   @Since(PinnedView.LEVEL)
   record AskVersions(
-      long view, long indexId, long boundary, long upTo, long firstHash, long lastHash)
+      long view, long indexId, Pin.Span span, long upTo, long firstHash, long lastHash)
       implements NodeRequest<Versions> {
     @Override
     public boolean bulky() {

@@ -2,12 +2,15 @@ package io.evenkeel.pinned;
 
 import io.evenkeel.map.Checkpoint;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.pinned.ViewMessages.CloseViews;
 import io.evenkeel.pinned.ViewMessages.Holding;
 import io.evenkeel.pinned.ViewMessages.OpenView;
+import io.evenkeel.pinned.ViewMessages.UseView;
+import io.evenkeel.pinned.ViewMessages.ViewOpened;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.query.plan.Plan;
@@ -22,16 +25,18 @@ import io.evenkeel.runtime.Platform;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,54 +52,113 @@ public record Views(
     Function<IndexInfo, CompletableFuture<Checkpoint>> checkpoints) {
   public static final Duration LONGEST_KEEP_ALIVE = Duration.ofDays(1);
 
+  /** A view, and the result of its first search. */
+  public record Opened<T>(PinnedView view, T first) {}
+
+  /**
+   * Opens a view, runs its first search, and seals it. It is kept for its grace only, until it is
+   * {@linkplain #keep kept} for longer.
+   */
+  public <T> Opened<T> open(IndexInfo index, Function<PinnedView, T> search, Permit client) {
+    var open = new OpenView(Platform.random().nextLong(), index.id());
+    try {
+      Checkpoint start = patiently(() -> start(open, index), client);
+      T first = search(() -> search.apply(new PinnedView(open.view(), start, null, 0)), client);
+      Checkpoint seal = patiently(() -> seal(open, start), client);
+      return new Opened<>(new PinnedView(open.view(), start, seal, 0), first);
+    } catch (RuntimeException e) {
+      var _ = tellAll(new CloseViews(List.of(open.view())), _ -> true);
+      // No client has had a page, so a view that is lost costs it only another try.
+      throw Futures.cause(e) instanceof ApiException error && error.type().equals(ViewErrors.ENDED)
+          ? unopened()
+          : e;
+    }
+  }
+
+  private Checkpoint patiently(Supplier<Optional<Checkpoint>> attempt, Permit client) {
+    long deadlineNanos = loop.nowNanos() + ViewTiming.PATIENCE.toNanos();
+    while (true) {
+      Optional<Checkpoint> found = attempt.get();
+      if (found.isPresent() || loop.nowNanos() - deadlineNanos >= 0) {
+        return found.orElseThrow(Views::unopened);
+      }
+      pause(client);
+    }
+  }
+
+  private static ApiException unopened() {
+    return ApiException.unanswered("no member of some group has opened the scroll");
+  }
+
   /**
    * The servers first begin to keep what is replaced, and a checkpoint is then taken. One copy of
    * each group must have begun by then, and the others fetch from that what they have missed.
    */
-  public PinnedView open(IndexInfo index, long keepMillis, Permit client) {
-    long id = Platform.random().nextLong();
-    long deadlineNanos = loop.nowNanos() + ViewTiming.PATIENCE.toNanos();
-    try {
-      while (true) {
-        Ranges ranges = maps.current().ranges();
-        Map<Integer, ViewMessages.ViewOpened> replies =
-            tellAll(new OpenView(id, index.id()), some -> isHeld(some, ranges, _ -> Long.MAX_VALUE))
-                .join();
-        Checkpoint start = checkpoints.apply(index).join();
-        if (isHeld(replies, start.ranges(), start::nextOfGroup)) {
-          return new PinnedView(id, start, keepMillis);
-        } else if (loop.nowNanos() - deadlineNanos >= 0) {
-          throw ApiException.unanswered("no member of some group has opened the scroll");
-        }
-        pause(client);
-      }
-    } catch (RuntimeException e) {
-      var _ = tellAll(new CloseViews(List.of(id), true), _ -> true);
-      throw e;
-    }
+  private Optional<Checkpoint> start(OpenView open, IndexInfo index) {
+    Map<Integer, ViewOpened> replies = pin(open);
+    return Optional.of(checkpoints.apply(index).join())
+        .filter(start -> isHeld(replies, start.ranges(), start::nextOfGroup, 1));
   }
 
-  /** Whether each group has a member in sync that can tell its boundary. */
-  private boolean isHeld(
-      Map<Integer, ViewMessages.ViewOpened> replies, Ranges ranges, IntToLongFunction boundaries) {
+  /** The most that any member has applied, which is all that a search can have shown. */
+  private Optional<Checkpoint> seal(OpenView open, Checkpoint start) {
+    Map<Integer, ViewOpened> replies = pin(open);
+    long[] next = start.nextSeqNos().clone();
+    forEachCopy(
+        replies,
+        start.ranges(),
+        (group, copy) -> next[group] = Math.max(next[group], copy.nextSeqNo()));
+    return Optional.of(new Checkpoint(start.founded(), next))
+        .filter(_ -> isHeld(replies, start.ranges(), _ -> Long.MAX_VALUE, 1));
+  }
+
+  private Map<Integer, ViewOpened> pin(OpenView open) {
+    Ranges ranges = maps.current().ranges();
+    return tellAll(open, some -> isHeld(some, ranges, _ -> Long.MAX_VALUE, 2)).join();
+  }
+
+  /** Gives each of the ranges' groups with each copy of it that is in sync. */
+  private void forEachCopy(
+      Map<Integer, ViewOpened> replies, Ranges ranges, BiConsumer<Integer, Holding> action) {
     ClusterMap map = maps.current();
-    var held = new BitSet();
     replies.forEach(
         (server, opened) -> {
           for (Holding copy : opened.copies()) {
-            for (int heir : ranges.heirsOf(copy.group(), copy.depth())) {
-              if (copy.from() <= boundaries.applyAsLong(heir)
-                  && map.group(heir).replicaOn(server) != null) {
-                held.set(heir);
-              }
+            if (map.ranges().heirsOf(copy.group(), copy.depth()).stream()
+                .anyMatch(heir -> map.group(heir).replicaOn(server) != null)) {
+              ranges.heirsOf(copy.group(), copy.depth()).forEach(heir -> action.accept(heir, copy));
             }
           }
         });
-    return held.cardinality() == ranges.count();
   }
 
   /**
-   * Asks every server that is in sync. It gives the replies by server once all have come, or a
+   * Whether each group has that many members in sync that can tell its start. One whose members
+   * have no room for a pin has none for an edit either, and can still be read out.
+   */
+  private boolean isHeld(
+      Map<Integer, ViewOpened> replies, Ranges ranges, IntToLongFunction starts, int members) {
+    ClusterMap map = maps.current();
+    int[] held = new int[ranges.count()];
+    forEachCopy(
+        replies,
+        ranges,
+        (group, copy) -> held[group] += copy.from() <= starts.applyAsLong(group) ? 1 : 0);
+    return IntStream.range(0, ranges.count())
+        .allMatch(
+            group ->
+                held[group] >= Math.clamp(map.group(group).inSync().size(), 1, members)
+                    || isFull(map.group(group), replies));
+  }
+
+  private static boolean isFull(Group group, Map<Integer, ViewOpened> replies) {
+    List<ViewOpened> heard =
+        group.inSyncServers().stream().map(replies::get).filter(Objects::nonNull).toList();
+    return !heard.isEmpty() && heard.stream().allMatch(ViewOpened::full);
+  }
+
+  /**
+   * Asks every server that has a group. It gives the replies by server once all have come, or a
    * moment after they are enough. It fails if a server refuses.
    */
   private <R> CompletableFuture<Map<Integer, R>> tellAll(
@@ -103,8 +167,7 @@ public record Views(
     var replies = new ConcurrentSkipListMap<Integer, R>();
     var done = new CompletableFuture<Map<Integer, R>>();
     var asked = new ArrayList<CompletableFuture<Boolean>>();
-    for (int server :
-        map.groups().stream().flatMap(each -> each.inSyncServers().stream()).distinct().toList()) {
+    for (int server : map.groups().stream().flatMap(Backfill::serversOf).distinct().toList()) {
       asked.add(
           calls
               .call(map.server(server).address(), request, ViewTiming.CALL)
@@ -153,7 +216,7 @@ public record Views(
         if (type.equals(ViewErrors.PLACING)) {
           client.require();
           sinceNanos = loop.nowNanos();
-        } else if (type.equals(ViewErrors.FETCHING)
+        } else if (type.equals(ViewErrors.UNAVAILABLE)
             && loop.nowNanos() - sinceNanos < ViewTiming.PATIENCE.toNanos()) {
           pause(client);
         } else {
@@ -168,14 +231,14 @@ public record Views(
     client.require();
   }
 
-  /** Says that a view has been read to its end. It lasts a little longer, for a retry. */
-  public void finish(PinnedView view) {
-    var _ = tellAll(new CloseViews(List.of(view.id()), false), _ -> true);
+  /** Tells the servers for how long to keep a view, as a search of it does. It does not block. */
+  public void keep(long indexId, PinnedView view) {
+    var _ = tellAll(new UseView(indexId, view), _ -> true);
   }
 
   /** Ends those views, or all if they are null. Returns how many were open. */
   public int close(@Nullable List<Long> ids) {
-    return tellAll(new CloseViews(ids, true), _ -> true).join().values().stream()
+    return tellAll(new CloseViews(ids), _ -> true).join().values().stream()
         .mapToInt(ViewMessages.ViewsClosed::count)
         .max()
         .orElse(0);

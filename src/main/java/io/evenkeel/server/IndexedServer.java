@@ -42,7 +42,12 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.indexFolder(), self.server(), host.store(), host.maps(), host.headroom());
     var pinned =
         PinnedSearch.start(
-            self.server(), host.threads().loop("views"), host.calls(), host.maps(), host.store());
+            self.server(),
+            host.threads().loop("views"),
+            host.calls(),
+            host.maps(),
+            host.store(),
+            index);
     var wiring =
         new ServerWiring(
             cluster,

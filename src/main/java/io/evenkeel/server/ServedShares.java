@@ -31,7 +31,7 @@ final class ServedShares implements ShareIndex {
     @Override
     public void search(Plan plan, AnswerWriter answer) {
       if (plan.postFilter() instanceof Node.Pinned) {
-        view.read(segments -> pinned.search(segments, indexId, asOf, plan, answer));
+        pinned.search(view, indexId, asOf, plan, answer);
       } else {
         view.search(plan, answer);
       }

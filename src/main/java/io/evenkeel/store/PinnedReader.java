@@ -82,8 +82,8 @@ public final class PinnedReader implements AutoCloseable {
     return pin;
   }
 
-  public boolean covers(long boundary) {
-    return pin != null && pin.covers(boundary);
+  public boolean covers(Pin.Span span) {
+    return pin != null && pin.covers(span);
   }
 
   /** The first sequence number that it has not applied. */
@@ -91,22 +91,25 @@ public final class PinnedReader implements AutoCloseable {
     return state.marks().nextSeqNo(indexId);
   }
 
-  /**
-   * The version that an id had at a boundary which it {@link #covers}, or null if it had none. The
-   * id must have been written since.
-   */
-  public @Nullable Listing versionAt(long boundary, long indexId, long hash, String id) {
-    cursor.seek(Keys.of(slot, Keys.PINNED, indexId, hash, boundary));
+  /** The replaced versions that an id had during a span which it {@link #covers}, oldest first. */
+  public List<Kept> versions(Pin.Span span, long indexId, long hash, String id) {
+    cursor.seek(Keys.of(slot, Keys.PINNED, indexId, hash, span.start()));
+    var versions = new ArrayList<Kept>(1);
     for (Kept kept; (kept = next(indexId)) != null && kept.listing().hash() == hash; ) {
       if (kept.listing().id().equals(id)) {
-        return kept.listing().seqNo() < boundary ? kept.listing() : null;
+        if (kept.listing().seqNo() < span.end()) {
+          versions.add(kept);
+        }
+        if (kept.replacedAt() >= span.end()) {
+          break;
+        }
       }
     }
-    return null;
+    return versions;
   }
 
-  /** Reads about that many bytes, for the versions of a range that were current at a boundary. */
-  public Page page(long boundary, long indexId, long firstHash, long lastHash, long bytes) {
+  /** Reads about that many bytes, for the versions of a range that a span needs. */
+  public Page page(Pin.Span span, long indexId, long firstHash, long lastHash, long bytes) {
     cursor.seek(Keys.of(slot, Keys.PINNED, indexId, firstHash));
     var versions = new ArrayList<Kept>();
     long left = bytes;
@@ -119,7 +122,7 @@ public final class PinnedReader implements AutoCloseable {
         return new Page(versions, listing.hash());
       }
       left -= listing.bytes();
-      if (listing.seqNo() < boundary && kept.replacedAt() >= boundary) {
+      if (span.needs(listing.seqNo(), kept.replacedAt())) {
         versions.add(kept);
       }
     }

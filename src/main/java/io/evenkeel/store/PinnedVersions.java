@@ -156,26 +156,26 @@ public final class PinnedVersions {
   }
 
   /**
-   * Pins a view on the group's copy, if there is one, or tells its pin the boundary. It completes
-   * once reads show that.
+   * Pins a view on the group's copy, if there is one, or tells its pin the span. It completes once
+   * reads show that.
    */
-  public CompletableFuture<Void> pin(int group, long view, long indexId, long to, long keepMillis) {
+  public CompletableFuture<Void> pin(
+      int group, long view, long indexId, Pin.Span span, long keepMillis) {
     return write(
         () -> {
           int slot = store.slot(group);
-          GroupState state = store.read(Keys.of(slot, Keys.STATE), RecordStore.STATE);
+          GroupState state = store.state(group);
           if (state == null) {
             return List.of();
           }
           Copy copy = in(slot);
           Pin known = copy.pins.get(view);
           Pin pin;
-          if (known == null || known.to() < to) {
+          if (known == null || (span.hasEnd() && known.span().end() < span.end())) {
             long next = Math.max(state.marks().nextSeqNo(indexId), copy.marks.nextSeqNo(indexId));
-            pin = new Pin(view, indexId, next, to, false, keepMillis);
+            pin = new Pin(view, indexId, span, next, false, keepMillis);
           } else {
-            boolean fetched = known.fetched() && known.to() == to;
-            pin = new Pin(view, known.indexId(), known.from(), to, fetched, keepMillis);
+            pin = known.narrowedTo(span, keepMillis);
           }
           copy.pins.put(view, pin);
           return List.of(rowOf(slot, pin));

@@ -317,9 +317,15 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return disk.figures();
   }
 
-  /** Whether the disk has failed a write, or could fail any for lack of room. */
-  public boolean takesNoWrites() {
-    return disk.failure().isDone() || disk.space() == DiskSpace.Level.EXHAUSTED;
+  /** Whether the disk has failed a write for lack of room, or could fail any so. */
+  public boolean hasNoRoom() {
+    return disk.space() == DiskSpace.Level.EXHAUSTED
+        || (disk.failure().isDone() && !disk.needsReopening().isDone());
+  }
+
+  /** What the group's listings amount to, or null if there is no copy of it. */
+  public @Nullable GroupState state(int group) {
+    return read(Keys.of(slot(group), Keys.STATE), STATE);
   }
 
   public boolean takesCopies() {

@@ -2,57 +2,31 @@ package io.evenkeel.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.http.Json;
+import io.evenkeel.map.Checkpoint;
 import io.evenkeel.pinned.Views;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Pages through a {@link PinnedView}, in which no listing changes its place. */
-final class PinnedCursor implements ScrollCursor {
-  private final MatchPages matches;
-  private final @Nullable Statistics weights;
-  private final Views views;
-  private final Permit client;
-  private final ObjectNode place;
-  private final PinnedView view;
-
-  /**
-   * Goes on from a {@link #place}.
-   *
-   * @param keepAlive null for that of the page before
-   */
-  PinnedCursor(
-      MatchPages matches,
-      @Nullable Statistics weights,
-      ScrollIds keeper,
-      ObjectNode place,
-      @Nullable Duration keepAlive,
-      Permit client) {
-    this.matches = matches;
-    this.weights = weights;
-    this.client = client;
-    this.place = keepAlive == null ? place : place.put("keep", keepAlive.toMillis());
-    views = matches.searcher().service().views();
-    view =
-        new PinnedView(
-            place.path("view").asLong(),
-            keeper.readStart(place.path("start").asText()),
-            Math.clamp(place.path("keep").asLong(), 0, Views.LONGEST_KEEP_ALIVE.toMillis()));
-  }
-
-  /** The place before the first page. */
-  static ObjectNode origin(ScrollIds keeper, PinnedView view) {
-    return Json.object()
-        .put("view", view.id())
-        .put("start", keeper.spell(view.start()))
-        .put("keep", view.keepMillis());
-  }
-
+/**
+ * Pages through a {@link PinnedView}, in which no listing changes its place.
+ *
+ * @param state all that the next request needs, which each page changes. It is empty at first
+ * @param keepAlive null for that of the page before
+ */
+record PinnedCursor(
+    MatchPages matches,
+    @Nullable Statistics weights,
+    ScrollIds keeper,
+    ObjectNode state,
+    @Nullable Duration keepAlive,
+    Permit client)
+    implements ScrollCursor {
   /** The id of the view that a place is in, if it is one of this class's. */
   static OptionalLong viewOf(JsonNode place) {
     return place.has("view") ? OptionalLong.of(place.get("view").asLong()) : OptionalLong.empty();
@@ -60,44 +34,68 @@ final class PinnedCursor implements ScrollCursor {
 
   @Override
   public String place() {
-    return place.toString();
+    return state.toString();
   }
 
   @Override
   public SearchResult first() {
-    try {
-      SearchResult page = search();
-      place.put("left", page.merged().total());
-      return pass(page);
-    } catch (RuntimeException e) {
-      views.finish(view); // No client has its id.
-      throw e;
-    }
+    Views.Opened<SearchResult> opened = views().open(matches.index().info(), this::search, client);
+    PinnedView view = opened.view().keptFor(keepMillis());
+    state
+        .put("view", view.id())
+        .put("start", keeper.spell(view.start()))
+        .put("seal", keeper.spell(plus(view.seal(), -1, view.start())))
+        .put("left", opened.first().merged().total());
+    views().keep(matches.index().id(), pass(opened.first()) ? view : view.keptFor(0));
+    return opened.first();
   }
 
   @Override
   public SearchResult next() {
-    return pass(search());
-  }
-
-  private SearchResult search() {
-    return views.search(
-        () ->
-            matches.page(
-                place.get("sort"), weights, each -> each.withPlan(Views.in(view, each.plan()))),
-        client);
-  }
-
-  private SearchResult pass(SearchResult page) {
-    int hits = page.page().size();
-    long left = place.path("left").asLong() - hits;
-    place.put("left", left);
-    if (hits > 0) {
-      place.set("sort", ScrollCursor.after(page.page().getLast().hit(), page));
-    }
-    if (left <= 0 || hits < page.request().size()) {
-      views.finish(view);
+    Checkpoint start = keeper.readStart(state.path("start").asText());
+    Checkpoint seal = plus(keeper.readStart(state.path("seal").asText()), 1, start);
+    boolean unfinished = state.path("left").asLong() > 0;
+    var view =
+        new PinnedView(state.path("view").asLong(), start, seal, unfinished ? keepMillis() : 0);
+    SearchResult page = views().search(() -> search(view), client);
+    if (!pass(page) && unfinished) {
+      views().keep(matches.index().id(), view.keptFor(0)); // Its grace is enough for a retry.
     }
     return page;
+  }
+
+  /** The seal is spelled as its distance from the start, which is mostly nothing. */
+  private static Checkpoint plus(@Nullable Checkpoint point, int sign, Checkpoint start) {
+    long[] sum = new long[start.nextSeqNos().length];
+    if (point == null || point.nextSeqNos().length != sum.length) {
+      throw ScrollId.unreadable();
+    }
+    Arrays.setAll(sum, group -> point.nextSeqNos()[group] + sign * start.nextSeqNos()[group]);
+    return new Checkpoint(start.founded(), sum);
+  }
+
+  private long keepMillis() {
+    long millis = keepAlive == null ? state.path("keep").asLong() : keepAlive.toMillis();
+    return Math.clamp(millis, 0, Views.LONGEST_KEEP_ALIVE.toMillis());
+  }
+
+  private Views views() {
+    return matches.searcher().service().views();
+  }
+
+  private SearchResult search(PinnedView view) {
+    return matches.page(
+        state.get("sort"), weights, each -> each.withPlan(Views.in(view, each.plan())));
+  }
+
+  /** Moves past a page, and says whether more hits may follow. */
+  private boolean pass(SearchResult page) {
+    int hits = page.page().size();
+    long left = hits < page.request().size() ? 0 : state.path("left").asLong() - hits;
+    state.put("left", left).put("keep", keepMillis());
+    if (hits > 0) {
+      state.set("sort", ScrollCursor.after(page.page().getLast().hit(), page));
+    }
+    return left > 0;
   }
 }

@@ -123,7 +123,7 @@ public record Scrolls(Searcher searcher) {
             sort.size(),
             0,
             null);
-    ScrollCursor cursor = cursor(request, matches, id, origin(request, index, keepAlive), null);
+    ScrollCursor cursor = open(request, matches, id, keepAlive);
     SearchResult page = cursor.first();
     return answer(request, id.next(page.merged().total(), cursor.place()), page);
   }
@@ -138,24 +138,24 @@ public record Scrolls(Searcher searcher) {
     return asked;
   }
 
-  private ObjectNode origin(RestRequest request, OpenIndex index, Duration keepAlive) {
+  private ScrollCursor open(
+      RestRequest request, MatchPages matches, ScrollId id, Duration keepAlive) {
     int level = searcher.coordination().map().featureLevel();
     if (level >= PinnedView.LEVEL) {
-      return PinnedCursor.origin(
-          ids(), views().open(index.info(), keepAlive.toMillis(), request.permit()));
+      return new PinnedCursor(
+          matches, id.statistics(), ids(), Json.object(), keepAlive, request.permit());
     }
-    return UnpinnedCursor.origin(
-        ids(),
-        level >= Checkpoint.LEVEL ? searcher.service().checkpoint(index.info()).join() : null);
+    Checkpoint start =
+        level >= Checkpoint.LEVEL
+            ? searcher.service().checkpoint(matches.index().info()).join()
+            : null;
+    return new UnpinnedCursor(matches, id.statistics(), ids(), UnpinnedCursor.origin(ids(), start));
   }
 
   /** A scroll goes on as it began, whatever the feature level has risen to. */
-  private ScrollCursor cursor(
-      RestRequest request,
-      MatchPages matches,
-      ScrollId id,
-      ObjectNode place,
-      @Nullable Duration keepAlive) {
+  private ScrollCursor resume(
+      RestRequest request, MatchPages matches, ScrollId id, @Nullable Duration keepAlive) {
+    ObjectNode place = placeOf(id);
     return PinnedCursor.viewOf(place).isPresent()
         ? new PinnedCursor(matches, id.statistics(), ids(), place, keepAlive, request.permit())
         : new UnpinnedCursor(matches, id.statistics(), ids(), place);
@@ -250,7 +250,7 @@ public record Scrolls(Searcher searcher) {
             id.aliases(),
             id.expansions());
     SearchEndpoints.reserved(request, matches.check());
-    ScrollCursor cursor = cursor(request, matches, id, placeOf(id), keepAlive);
+    ScrollCursor cursor = resume(request, matches, id, keepAlive);
     SearchResult page = cursor.next();
     // Under another edition or other synonyms, listings have other scores and sort values, so the
     // cursor would skip or repeat some.

@@ -1,16 +1,20 @@
 package io.evenkeel.sim.cluster;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.http.SimHttp.Call;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.plan.PinnedView;
+import io.evenkeel.replication.AwaitCheckpoint.Reached;
 import io.evenkeel.runtime.DiskSpace.Level;
+import io.evenkeel.runtime.Wrapper;
+import io.evenkeel.sim.SimThreads;
 import io.evenkeel.store.MemoryDisk;
 import io.evenkeel.store.PinnedVersions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -73,13 +77,68 @@ class PinnedViewsTest {
   }
 
   @Test
+  void anIndexThatLacksAnEditFromBeforeTheStartGivesNoPage() {
+    play(
+        () -> {
+          SimThreads threads = run.cluster.servers.getFirst().node.threads();
+          threads.stall(true);
+          for (int id : ALL) {
+            String listing = "{'pay': %d}".formatted(100 - id);
+            run.client.send(SnapshotRun.call("PUT", "/ads/_doc/" + id, listing), _ -> {}, () -> {});
+          }
+          run.world.runFor(Duration.ofMillis(100));
+          run.world.after(Duration.ofSeconds(4), () -> threads.stall(false));
+          JsonNode first = begin("1m");
+          run.pass(10);
+
+          assertThat(readOn(first)).containsExactlyInAnyOrderElementsOf(ALL);
+        });
+  }
+
+  /** A client that stops at the total would otherwise lack the last listings. */
+  @Test
+  void aListingThatTheFirstPageDidNotCountIsOnNoOther() {
+    play(
+        () -> {
+          RouterProcess slow = run.cluster.routers.getFirst();
+          run.world.filter(
+              (_, _, message) -> {
+                if (message instanceof Wrapper reply && reply.content() instanceof Reached) {
+                  slow.node.pause(); // The view has its start, and no page yet.
+                }
+                return false;
+              });
+          var answers = new ArrayList<Answer>();
+          String search = "/ads/_search?sort=pay&scroll=1m&q=pay:<100";
+          slow.http.send(SnapshotRun.call("GET", search, ""), () -> false, answers::add);
+          run.world.runFor(Duration.ofMillis(50));
+          run.world.filter((_, _, _) -> false);
+          for (Call write :
+              List.of(
+                  SnapshotRun.call("DELETE", "/ads/_doc/20", ""),
+                  SnapshotRun.call("PUT", "/ads/_doc/21", "{'pay': 100}"),
+                  SnapshotRun.call("PUT", "/ads/_doc/22", "{'pay': 99}"))) {
+            run.cluster.routers.getLast().http.send(write, () -> false, _ -> {});
+          }
+          run.world.runFor(Duration.ofMillis(600));
+          slow.node.resume();
+          await(() -> !answers.isEmpty());
+          edit();
+
+          JsonNode first = answers.getFirst().json();
+          assertThat(first.at("/hits/total/value").asInt()).isEqualTo(LISTINGS - 2);
+          assertThat(readOn(first)).isEqualTo(ALL.stream().filter(id -> id / 2 != 10).toList());
+        });
+  }
+
+  @Test
   void eachPageRenewsAScrollAndAnIdleOneExpiresWithAllThatItKept() {
     play(
         () -> {
           JsonNode page = begin("1m");
           edit();
           for (int pages = 0; pages < 2; pages++) {
-            run.pass(50 + GRACE_SECONDS);
+            run.pass(30 + GRACE_SECONDS);
             page = next(page).json();
             assertThat(page.at("/hits/hits")).hasSize(10);
           }
@@ -148,11 +207,12 @@ class PinnedViewsTest {
   void fullDisksEndTheScrollsThatKeepMuchAndCanStillBeReadOut() {
     play(
         () -> {
-          padding = " ".repeat(300_000);
-          edit();
+          padding = " ".repeat(30_000);
           JsonNode first = begin("1h");
-          padding = "";
-          edit();
+          for (int scrolls = 0; scrolls < 12; scrolls++) {
+            begin("1h");
+            edit();
+          }
           run.cluster.servers.forEach(each -> each.disk.space = Level.FULL);
           run.pass(5);
 
@@ -210,14 +270,10 @@ class PinnedViewsTest {
   /** Writes every listing, and turns their order around. */
   private void edit() {
     int sign = edits++ % 2 == 0 ? 1 : -1;
-    String bulk =
-        ALL.stream()
-            .map(
-                id ->
-                    "{'index': {'_id': '%d'}}\n{'pay': %d, 'text': '%s'}\n"
-                        .formatted(id, sign * id, padding))
-            .collect(joining());
-    assertThat(run.ok("POST", "/ads/_bulk", bulk).findValue("error")).isNull();
+    for (int id : ALL) {
+      String listing = "{'pay': %d, 'text': '%s'}".formatted(sign * id, padding);
+      assertThat(run.send("PUT", "/ads/_doc/" + id, listing).status()).isIn(200, 201);
+    }
   }
 
   /** In order of id, as numbers. */
