@@ -7,21 +7,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [A held-up write undoes later ones if its alias moves twice](alias-moved-twice-undoes-later-writes.md) | Open |
-| [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Partly fixed |
+| [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Fixed, but for an assumption |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
-| [Nodes that are declared lost behind a complete partition lose changes](declared-lost-behind-a-complete-partition.md) | Partly fixed |
-| [A router's fast clock made `latest` skip the log](fast-clock-makes-latest-skip-the-log.md) | Partly fixed |
-| [A deletion that was given up at a frozen router erased a later index](given-up-deletion-erases-the-new-index.md) | Partly fixed |
 | [A given-up write of a new id outlived a later delete by query](given-up-write-follows-delete-by-query.md) | Partly fixed |
-| [A held-up write outlives the deletion of its index, if its alias is then put on another](given-up-write-follows-its-alias-past-a-wipe.md) | Open |
 | [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | Open |
-| [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Partly fixed |
-| [An old map with new servers hid the later writes of an undeleted index](old-map-and-new-servers-hide-later-writes.md) | Partly fixed |
-| [A server that was down before all others were lost passes for an old disk](stale-survivor-passes-for-an-old-disk.md) | Open |
-| [A given-up write that waits for the coordinators follows a delete](write-waiting-for-a-field-follows-a-delete.md) | Partly fixed |
+| [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Fixed, but for an assumption |
 | [The advice for a table with two columns of ids overwrote rows](advised-id-field-overwrites-namesakes.md) | Fixed |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
+| [A held-up write undoes later ones if its alias moves twice](alias-moved-twice-undoes-later-writes.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
 | [One bad bit hid most of a returning server's writes](bad-bit-hides-a-returning-servers-writes.md) | Fixed |
@@ -39,6 +32,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router that dropped off the network brought deleted listings back](cut-off-router-revives-deleted.md) | Fixed |
 | [A snapshot that began during a long round had no moments](cut-round-leaves-a-gap.md) | Fixed |
 | [After `declare-lost`, `latest` lacked the lost groups' listings](declare-lost-drops-shipped-writes.md) | Fixed |
+| [Nodes that are declared lost behind a complete partition lose changes](declared-lost-behind-a-complete-partition.md) | Fixed |
 | [A delete by query with `min_score` deleted listings that had not matched](delete-by-query-widens-as-it-goes.md) | Fixed |
 | [A delete through an alias went to the index that the alias had left](delete-through-switched-alias.md) | Fixed |
 | [Deleting another index let an earlier release's deleted listings return from a stale disk](deleted-index-voids-the-proof.md) | Fixed |
@@ -47,14 +41,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A returning server dropped changes at an equal version](equal-versions-hide-returning-edits.md) | Fixed |
 | [After `groups` was edited in `cluster.json`, exports lacked listings](export-trusts-settings-file.md) | Fixed |
 | [A damaged copy that could not be read counted as pooled](failed-pooling-counts-as-done.md) | Fixed |
+| [A router's fast clock made `latest` skip the log](fast-clock-makes-latest-skip-the-log.md) | Fixed |
 | [One bad bit in an index file made a delete by query remove a good listing](flipped-index-bit-deletes-listing.md) | Fixed |
 | [An old external version brought back a deleted listing, late or after a restore](forgotten-tombstones.md) | Fixed |
 | [A bulk in a frozen router's socket followed its alias, and revived deleted listings](frozen-router-follows-the-alias.md) | Fixed |
 | [A frozen router applied a pipelined write after its client had closed](frozen-router-pipeline-revives-deleted.md) | Fixed |
 | [A restore in place on a full repository ended the index's log](full-repository-ends-a-restored-log.md) | Fixed |
 | [A box with geohash corners missed listings inside it](geohash-box-corners.md) | Fixed |
+| [A deletion that was given up at a frozen router erased a later index](given-up-deletion-erases-the-new-index.md) | Fixed |
 | [An index's deletion was carried out after its client had hung up](given-up-index-change-lands-late.md) | Fixed |
 | [A task started after its client had hung up](given-up-task-deletes-later-write.md) | Fixed |
+| [A held-up write outlives the deletion of its index, if its alias is then put on another](given-up-write-follows-its-alias-past-a-wipe.md) | Fixed |
 | [Health was green while groups lacked a zone](green-before-zones-are-whole.md) | Fixed |
 | [Health was green without asking the servers](green-without-asking-servers.md) | Fixed |
 | [A delete by query that was given up deleted later writes](held-by-query-deletes-later-write.md) | Fixed |
@@ -104,8 +101,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A null list of ids let a delete by query take every listing](null-ids-delete-everything.md) | Fixed |
 | [After a return to old disks, `latest` undoes shipped deletes and edits](old-disks-undo-shipped-deletes.md) | Fixed |
 | [A large export from 0.1.0, or from a smaller cluster, could not be restored](old-export-does-not-restore.md) | Fixed |
+| [An old map with new servers hid the later writes of an undeleted index](old-map-and-new-servers-hide-later-writes.md) | Fixed |
 | [An older map made the servers erase every index that it lacked](old-map-erases-index.md) | Fixed |
 | [A refused write under a restored map erased a mapping, or shadowed an alias](old-map-takes-definitions.md) | Fixed |
+| [Going back to 2e4dda70 ignored a returning server's checkpoint](old-release-ignores-checkpoints.md) | Fixed |
 | [One bad byte in each store of 47c6f86 cost every listing at the upgrade](old-store-left-unread.md) | Fixed |
 | [One bad bit dropped a returning server's checkpoint](one-bad-bit-drops-the-checkpoint.md) | Fixed |
 | [A server deleted the last copy of its groups](only-copies-deleted.md) | Fixed |
@@ -135,6 +134,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A running router could fail to notice a rollback](running-router-is-no-witness.md) | Fixed |
 | [Running servers followed the steps of a restored map, which was never merged](running-servers-follow-a-forked-map.md) | Fixed |
 | [`load --same-feed` replaced the wrong listings](same-feed-replaces-the-wrong-namesakes.md) | Fixed |
+| [The scrub missed damage under cached pages](scrub-reads-the-page-cache.md) | Fixed |
 | [`load` replaced another feed's listings](second-feed-overwrites.md) | Fixed |
 | [Two clusters made from the same settings took each other's disks](second-new-cluster.md) | Fixed |
 | [A second run of a server's name brought deleted listings back](second-run-of-a-name.md) | Fixed |
@@ -144,6 +144,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router that was frozen for under half a second brought deleted listings back](short-freeze-revives-deleted.md) | Fixed |
 | [A delete of what is unlike a text took the listings that were like it](similar-listings-are-deleted.md) | Fixed |
 | [A null alias filter, or a size of 0, let a delete take every listing](slips-delete-everything.md) | Fixed |
+| [A server that was down before all others were lost passes for an old disk](stale-survivor-passes-for-an-old-disk.md) | Fixed |
 | [A suspended machine could answer on an ended lease](suspended-machine.md) | Fixed |
 | [Deleting a snapshot erased a repository in a subfolder](sweep-wipes-inner-repository.md) | Fixed |
 | [A takeover whose reply was lost ended the log](takeover-drops-the-log.md) | Fixed |
@@ -159,20 +160,16 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`declare-lost` accepted a running holder with a sound copy](waiting-holder-passes-for-lost.md) | Fixed |
 | [A normalizer removed a wildcard's stars, so a delete by query removed the wrong listing](wildcard-loses-its-stars.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |
+| [A given-up write that waits for the coordinators follows a delete](write-waiting-for-a-field-follows-a-delete.md) | Fixed |
 | [A write followed an index, and not the name that its client gave](writer-forgets-the-alias.md) | Fixed |
 
 ## Wrong answers
 
 | Bug | Status |
 |---|---|
-| [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
-| [A moment whose definitions were forgotten got later ones](forgotten-definitions-are-guessed.md) | Partly fixed |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
-| [A merge of forked maps drops a template's alias](merge-drops-a-templates-alias.md) | Open |
-| [Pages with titles of their own were loaded as one listing each](pages-with-titles-load-as-listings.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
-| [A reload doubled a feed after a field's type had changed](reload-doubles-after-a-type-changes.md) | Open |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
 | [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
@@ -194,6 +191,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |
 | [A first server that reached no other gave a new index no statistics](cut-off-root-flattens-scores.md) | Fixed |
 | [A recovery from damage just after a split doubled listings](damage-after-split-doubles.md) | Fixed |
+| [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | Fixed |
 | [A dead machine kept its vote on the time](dead-machine-keeps-its-vote.md) | Fixed |
 | [Health advised `declare-lost` for a server that was running](declare-lost-advised-for-a-running-server.md) | Fixed |
 | [A deep reply loaded as one listing](deep-reply-loads-as-one-listing.md) | Fixed |
@@ -207,6 +205,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Facets showed an older version than the hits, and than the client's own edit](facets-show-older-versions.md) | Fixed |
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
 | [A few servers could confirm a router's old map](few-servers-confirm-an-old-map.md) | Fixed |
+| [A moment whose definitions were forgotten got later ones](forgotten-definitions-are-guessed.md) | Fixed |
 | [With a decay from now, search_after repeated listings](fresh-first-pages-repeat.md) | Fixed |
 | [A snapshot taken just after a return to old disks gets writes that were given up](fresh-snapshot-gets-given-up-writes.md) | Fixed |
 | [Differences in functions and terms facets](function-and-facet-differences.md) | Fixed |
@@ -225,7 +224,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Under edits, knn showed the farthest listing among the nearest](knn-keeps-a-listing-that-moved-away.md) | Fixed |
 | [A large page with facets named a healthy server under steady edits](large-page-outrun-by-edits.md) | Fixed |
 | [`latest` names a moment, and gives an index that had been replaced by then](latest-undoes-a-repair.md) | Fixed |
+| [`load` doubled an edited row, and let a hit replace another index's](load-doubles-an-edited-row.md) | Fixed |
 | [`load` reported success although servers had not confirmed its refresh](load-ignores-its-refresh.md) | Fixed |
+| [`load` misread escapes, codes, zones, calendars and notices](load-misreads-escapes-codes-and-dates.md) | Fixed |
 | [`load` misread a few odd numbers](load-misreads-odd-numbers.md) | Fixed |
 | [`load` replaced a template's fields with its guesses](load-overrides-template.md) | Fixed |
 | [`load` emptied a template's filtered alias](load-overrides-the-template.md) | Fixed |
@@ -234,9 +235,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` succeeded though its index had been deleted](load-succeeds-though-its-index-was-deleted.md) | Fixed |
 | [A sound copy rejoined a group that had given up listings, and differed from it](lost-holder-returns-and-differs.md) | Fixed |
 | [Listings that were mended or copied back stayed out of searches after a kill](mended-listings-stay-unsearchable.md) | Fixed |
+| [A merge of forked maps drops a template's alias](merge-drops-a-templates-alias.md) | Fixed |
 | [An alias that two forks had moved named both indexes](merged-alias-names-both-indexes.md) | Fixed |
 | [A function_score with min_score scored from within a filter](min-score-filter-scores.md) | Fixed |
 | [`min_score` cuts other random scores than the hits show](min-score-keeps-other-random-scores.md) | Fixed |
+| [A moment was misdated on two machines, or by a server that heard late](misdated-moments.md) | Fixed |
 | [A moment at which the log was off got later definitions](moment-before-the-log-gets-later-definitions.md) | Fixed |
 | [A moment got later definitions than its own](moment-gets-a-much-later-definition.md) | Fixed |
 | [A moment was only as true as the leaders' clocks](moments-go-by-the-leaders-clocks.md) | Fixed |
@@ -252,10 +255,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One index's outage made another's searches partial](outage-of-another-index.md) | Fixed |
 | [A partial answer passed for a complete one while a router waited for a spare](own-relay-left-shares-unnamed.md) | Fixed |
 | [Scrolls and search_after skipped or repeated unchanged listings](pages-lose-their-weights.md) | Fixed |
+| [Pages with titles of their own were loaded as one listing each](pages-with-titles-load-as-listings.md) | Fixed |
 | [Pages of two indexes skipped listings if unmapped_type was not the other's type](paging-with-another-unmapped-type.md) | Fixed |
 | [`load` read a pair of ids as a decimal](pairs-of-ids-become-decimals.md) | Fixed |
 | [A router that was paused through a restore of the map kept a map of its own for good](paused-router-forks-its-map.md) | Fixed |
 | [A paused router counted by an old filter, and refused a valid sort](paused-router-uses-old-definition.md) | Fixed |
+| [Under `jobs`, some plurals did not find their singulars](plurals-miss-under-jobs.md) | Fixed |
 | [`load` let a postcode be read as a geohash](postcode-is-read-as-a-geohash.md) | Fixed |
 | [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
@@ -268,6 +273,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A write's `refresh` covered only its own group](refresh-covers-one-group.md) | Fixed |
 | [A reindex copied listings that its query excluded](reindex-copies-what-its-query-excludes.md) | Fixed |
 | [A feed without ids was doubled after an upgrade](reload-after-upgrade-duplicates.md) | Fixed |
+| [A reload doubled a feed after a field's type had changed](reload-doubles-after-a-type-changes.md) | Fixed |
 | [A reload doubled a listing once its namesakes were deleted](reload-doubles-after-deletes.md) | Fixed |
 | [A lone member resigned to an older disk, and undid writes that gets had shown](resigning-drops-shown-writes.md) | Fixed |
 | [A restore put an alias on an index and on its replacement, or failed on its filter](restore-gives-wrong-aliases.md) | Fixed |
@@ -289,12 +295,15 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Searches of several indexes were refused as mapped differently when they were not](several-indexes-falsely-refused.md) | Fixed |
 | [`more_like_this` found nothing through a pattern of fields](similar-jobs-by-field-pattern.md) | Fixed |
 | [Adding servers left listings doubled, and deleted ones back, in searches](split-doubles-and-revives-listings.md) | Fixed |
+| [A new Java or Lucene left stale terms in the search index](stale-terms-after-a-new-java.md) | Fixed |
 | [A stopped restore was reported as a success](stopped-restore-reports-success.md) | Fixed |
 | [An old snapshot stood in for an index that was rebuilt before an upgrade](successor-from-before-upgrade-is-hidden.md) | Fixed |
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
+| [Two running copies of a cluster took each other's log](two-copies-share-a-log.md) | Fixed |
 | [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
+| [A log from before there were branches was mixed with a later history](unlabelled-log-mixes-histories.md) | Fixed |
 | [An untouched match comes after a scroll's total](untouched-match-is-past-the-total.md) | Fixed |
 | [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Fixed |
 | [A word list's first line kept its byte order mark](word-list-keeps-its-mark.md) | Fixed |
@@ -325,6 +334,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [Edits were refused for good when a word's mean was 33 and a third](cap-rounded-below-its-limit.md) | Fixed |
 | [A checkpoint kept the last copy out of the cluster](checkpoint-keeps-the-last-copy-out.md) | Fixed |
+| [Closed connections kept their half-read messages, and filled the heap](closed-connections-fill-the-heap.md) | Fixed |
 | [One listing's completions stalled its index](completions-stall-the-index.md) | Fixed |
 | [A search of a few large listings ran past its limit of CPU time](costly-search-never-ends.md) | Fixed |
 | [A server that reached no other server kept its groups of two, which refused writes](cut-off-server-keeps-its-pairs.md) | Fixed |
@@ -399,6 +409,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Deletes and moves of large listings ran servers out of heap](small-entries-read-large-listings.md) | Fixed |
 | [Small listings filled every disk](sparse-nested-fields-fill-the-disks.md) | Fixed |
 | [Once the reserve was spent, servers' own writes failed their stores](spent-reserve-ends-searches.md) | Fixed |
+| [Busy cores stopped a server's writes for 10 s or more](starved-flushes-stop-writes.md) | Fixed |
 | [The servers of one starved machine were evicted while they answered](starved-machine-is-evicted.md) | Fixed |
 | [A million equally common words ran servers out of heap](steered-list-fills-the-heap.md) | Fixed |
 | [Two definitions with many stop filters ended every server, at every start](stop-filters-kill-nodes.md) | Fixed |
@@ -408,6 +419,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Tasks' descriptions ended one server after another](task-descriptions-kill-servers.md) | Fixed |
 | [Templates within their limit stopped backups](templates-stop-backups.md) | Fixed |
 | [One listing, definition or query could end a process through analysis](unbounded-analysis.md) | Fixed |
+| [A Java without `Unsafe` or the Vector API passed for a damaged index](unfit-java-passes-for-damage.md) | Fixed |
 | [Listings with unique links ran servers out of heap](unique-keywords-fill-the-heap.md) | Fixed |
 | [A hundred large listings ended a router while they waited for a turn at analysis](waiting-listings-kill-router.md) | Fixed |
 | [A server that only one following coordinator reached was never marked down](walled-off-server-stays-up.md) | Fixed |
@@ -457,7 +469,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Writes to one busy id get 429s on starved cores](k22-busy-id-on-small-cores.md) | Partly fixed |
 | [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
 | [A very slow bulk gives way to a delete that came before it](reload-gives-way-to-its-earlier-delete.md) | Open |
-| [A slow clock gives a name to the newer of two indexes](slow-clock-gives-the-name-to-the-new-index.md) | Open |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [`bench` used connections as the router closed them](bench-meets-closed-connections.md) | Fixed |
@@ -474,6 +485,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A server that was cut off said that it was ready](cut-off-server-is-ready.md) | Fixed |
 | [One broken reply from S3 failed a request](cut-s3-listing-is-not-retried.md) | Fixed |
 | [A damaged round failed the moments of a later snapshot](damaged-round-fails-a-later-snapshot.md) | Fixed |
+| [Edits and deletes freed no disk](dead-blobs-stay.md) | Fixed |
 | [Deleting one index failed a whole snapshot](deleted-index-fails-the-whole-snapshot.md) | Fixed |
 | [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |
 | [Writes that outran the indexes made searches partial](deletes-make-searches-partial.md) | Fixed |
@@ -561,6 +573,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Listings that had shrunk could fill a restoring router's heap](shrunk-listings-kill-a-restoring-router.md) | Fixed |
 | [A router dropped its requests on SIGTERM](sigterm-drops-requests.md) | Fixed |
 | [The placement simulator's leaders raced on one loop](simulated-leaders-share-a-loop.md) | Fixed |
+| [A slow clock gives a name to the newer of two indexes](slow-clock-gives-the-name-to-the-new-index.md) | Fixed |
 | [An overload of slow searches gave 503s and partial answers](slow-searches-overload-gives-503s.md) | Fixed |
 | [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
 | [A facet of 140 buckets was refused for having over 65,535](small-facet-refused.md) | Fixed |
@@ -569,6 +582,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Spring Data could not create, upsert or update by query](spring-cannot-create-or-upsert.md) | Fixed |
 | [A change that was never sent blamed the coordinators](stale-change-blames-the-coordinators.md) | Fixed |
 | [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Fixed |
+| [An upload to a bucket that stopped reading hung for good](stalled-upload-hangs.md) | Fixed |
 | [A client that read slowly but steadily was cut off](steady-reader-is-cut-off.md) | Fixed |
 | [Some stored alias filters no longer parsed](stored-alias-filter-breaks.md) | Fixed |
 | [A stored template refused every new index after the upgrade](stored-template-refuses-writes.md) | Fixed |
