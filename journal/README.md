@@ -28,6 +28,10 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Laying out the record store](record-store.md)
 - [Storing each id's dates, and headers for moves](stamps.md)
 - [A write that is held up gives way, and one that races need not](held-up-writes.md)
+- [A request is bound to its name's meanings, and changes keep their order](names-and-changes.md)
+- [Two histories of the map are never merged](forked-maps.md)
+- [`latest` is a place in the log](latest-is-a-place.md)
+- [What we had assumed of RocksDB](rocksdb-assumptions.md)
 - [Noticing damage, and the scrub](damage-and-scrub.md)
 - [One id that many routers write](busy-ids.md)
 - [What a write costs](write-cost.md)
@@ -89,7 +93,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 ## Indexing
 
 - [Changing a definition in place](redefinition.md)
-- [Analysing a listing](analysing-listings.md)
+- [Analysing a listing](analysing-listings.md), and [changing a built-in analyzer](analysis-versions.md)
 - [Folding](folding.md), and [the cost of indexing in Lucene](indexing-cost.md) before it
 - [An unreadable definition is a schema without fields](unreadable-definitions.md)
 
@@ -128,6 +132,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Showing that a search index agrees with the record store](index-agreement.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Starting and stopping nodes](starting-nodes.md)
+- [Three modules](modules.md)
 - [Loading files](loading-files.md)
 - [Snapshots, and restoring to a moment](snapshots.md)
 - [What was defined at a moment](timeline.md)

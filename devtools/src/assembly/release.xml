@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>release</id>
+  <formats>
+    <format>tar.gz</format>
+  </formats>
+  <baseDirectory>evenkeel</baseDirectory>
+  <componentDescriptors>
+    <componentDescriptor>../node/src/assembly/node.xml</componentDescriptor>
+  </componentDescriptors>
+  <files>
+    <file>
+      <source>${jars}/evenkeel-cli.jar</source>
+    </file>
+    <file>
+      <source>${jars}/evenkeel-devtools.jar</source>
+    </file>
+  </files>
+  <fileSets>
+    <fileSet>
+      <directory>${maven.multiModuleProjectDirectory}</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>README.md</include>
+        <include>CHANGELOG.md</include>
+        <include>docs/**</include>
+      </includes>
+    </fileSet>
+  </fileSets>
+</assembly>
