@@ -19,7 +19,7 @@ Stamps order the writes to one id in one index. Two things lay outside that rule
 | A new leader lacks those notes | Refuse every first write that spans a failover, or tell the followers the date of the last note | Tell them, as for deletes by query. |
 | An index is deleted while it has the name | Always refuse, or compare with when the leader learned of it | Compare. A deletion is acknowledged once the servers have it, so the client's next write can meet a router that has not. |
 
-A delete by query that names a missing index is kept as a delete of everything in no index, whatever the name. One with a wildcard concerns only the indexes that exist, or a regular one would refuse every slow first load.
+A delete by query with a wildcard or a missing name is kept by the groups too, with those names in place of its query. The deletion of a missing index is not: it must work while a group is down. So a write into an index that another request has just made asks the coordinators.
 
 A delete notes itself and then looks for the index again, while a write makes the index and then asks. So one of the two always sees the other.
 
@@ -35,12 +35,14 @@ A request has an *intent*: a list of *wishes*, each a path in the catalog and a 
 | Have the coordinator try the command and compare definitions | Exact, but it would parse definitions, whose trees have [filled its heap](bugs/aliases-fill-the-coordinators.md) before. |
 | Keep the intents in the leader's memory, and refuse what is older than the leader | Every change that waits out an election would get a 429. Through the log, each coordinator dates them on its own clock. Only a checkpoint or a merged map hides some. |
 | Judge in the state machine | It would need a clock that all leaders share, and a larger checkpoint. |
-| Note a request that fails, such as the creation of an index that exists | It would refuse the others of a group of clients that all "create if missing". Only a removal's 404 is noted, since clients take that for success. |
+| Note a request that fails | Only a removal's 404 and "already exists", since clients take those for success. The second wishes only that the index exists, so clients that all "create if missing" refuse nothing of each other's. |
 | Answer a late change with a 200, as for writes | Not done. Contradicting changes within milliseconds are rare, and the operator should hear of them. |
 
 A late command is planned again twice. That gives the second creator of an index its usual 400, lets a first write go on into the index that another made, and gets a better date.
 
-**A wrong guess.** At first the last try allowed for 2% of drift before it called a request surely late. A deletion that had waited 2.6 s then undid a creation from 40 ms after it. The likeliest dates now decide, and drift counts only towards the 0.25 s.
+A write by query changes no catalog, but rests on what its names mean. If its router has seen any change since it came, it asks with an intent that is judged and not kept. The router alone cannot tell a later swap from an earlier one that it heard of late.
+
+**Wrong guesses.** We first left out writes by query, and a tester's delete emptied the index that a later swap had brought in. And at first the last try allowed for 2% of drift before it called a request surely late. A deletion that had waited 2.6 s then undid a creation from 40 ms after it. The likeliest dates now decide, and drift counts only towards the 0.25 s.
 
 **Cost.** A request that changes nothing now takes a log entry, though no version, and gets a 503 while the coordinators have no majority. An earlier change could be waiting for them.
 

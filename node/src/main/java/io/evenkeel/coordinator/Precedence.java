@@ -84,10 +84,11 @@ final class Precedence {
       return true;
     }
     Dated dated = date(intent, ticket.issuedNanos() - intent.heldNanos());
-    if (!commands.getFirst().equals(Command.NOTHING) && isLate(intent, dated)) {
+    boolean judged = intent.onlyAsks() || !commands.getFirst().equals(Command.NOTHING);
+    if (judged && isLate(intent, dated)) {
       return false;
     }
-    note(intent.request(), dated);
+    note(intent, dated);
     return true;
   }
 
@@ -118,7 +119,7 @@ final class Precedence {
       // An intent that another leader took is dated as if it had only just been sent.
       for (Command command : commands) {
         if (command instanceof NoteIntent intent && !intents.containsKey(intent.request())) {
-          note(intent.request(), date(intent, clock.nowNanos()));
+          note(intent, date(intent, clock.nowNanos()));
         }
       }
     }
@@ -130,7 +131,11 @@ final class Precedence {
     return new Dated(intent.wishes(), sentAfterNanos - age, clock.nowNanos() - age, age / 50);
   }
 
-  private void note(long request, Dated dated) {
+  private void note(NoteIntent intent, Dated dated) {
+    if (intent.onlyAsks()) {
+      return;
+    }
+    long request = intent.request();
     Dated known = intents.get(request);
     wishes += known == null ? dated.wishes.size() : 0;
     if (known == null || dated.latestNanos - known.latestNanos < 0) {

@@ -45,9 +45,10 @@ public sealed interface Command {
    * @param ageNanos how long before this was sent the request reached its router, at least
    * @param heldNanos how much earlier it may have been made
    * @param lastTry whether its router will refuse it if it is {@linkplain Outcome.Late late}
+   * @param onlyAsks whether it is judged, though it follows no change, and then forgotten
    */
   @Since(NoteIntent.LEVEL)
-  record NoteIntent(long request, List<Wish> wishes, long ageNanos, long heldNanos, boolean lastTry)
+  record NoteIntent(long request, List<Wish> wishes, long ageNanos, long heldNanos, boolean lastTry, boolean onlyAsks)
       implements Command {
     public static final int LEVEL = 17;
   }

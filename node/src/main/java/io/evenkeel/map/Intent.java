@@ -19,19 +19,25 @@ public final class Intent {
   private final long request;
   private final Arrived arrived;
   private final List<Wish> wishes;
+  private final boolean onlyAsks;
   private volatile int lateTries;
   private volatile boolean noted;
   private volatile boolean inDoubt;
 
   public Intent(Arrived arrived, List<Wish> wishes) {
-    this(Platform.random().nextLong(), arrived, fewEnough(wishes));
+    this(Platform.random().nextLong(), arrived, wishes, false);
   }
 
-  /** The number must be one that no other request has. */
-  public Intent(long request, Arrived arrived, List<Wish> wishes) {
+  private Intent(long request, Arrived arrived, List<Wish> wishes, boolean onlyAsks) {
     this.request = request;
     this.arrived = arrived;
-    this.wishes = wishes;
+    this.wishes = fewEnough(wishes);
+    this.onlyAsks = onlyAsks;
+  }
+
+  /** For a request that changes nothing in the catalog, but rests on these parts of it. */
+  public static Intent asking(Arrived arrived, List<Wish> wishes) {
+    return new Intent(Platform.random().nextLong(), arrived, wishes, true);
   }
 
   /** For a step of a restore. It gives way to no request so far, and none of those undoes it. */
@@ -41,7 +47,7 @@ public final class Intent {
 
   /** For a change that the cluster makes itself, or that no other can undo. */
   public static Intent none() {
-    return new Intent(0, new Arrived(0, 0), List.of());
+    return new Intent(0, new Arrived(0, 0), List.of(), false);
   }
 
   /** Too many give way to one for each of their parents, which contradicts all that they do. */
@@ -94,7 +100,7 @@ public final class Intent {
         wishes,
         nowNanos - arrived.nanos() - arrived.doubtNanos(),
         arrived.heldNanos() + arrived.doubtNanos(),
-        lateTries >= MOST_RETRIES);
+        lateTries >= MOST_RETRIES, onlyAsks);
   }
 
   /** Takes the outcome of a command that was sent with it. */

@@ -51,13 +51,24 @@ public record Wish(List<String> path, long value) {
     return true;
   }
 
-  /** A pattern is told only by what comes before its first star. */
-  private static boolean mayMeet(String step, String other) {
-    return step.equals(other) || begins(step, other) || begins(other, step);
+  /** Whether two names or patterns may stand for one name. Only a pattern's two ends count. */
+  public static boolean mayMeet(String step, String other) {
+    if (step.contains("*") && other.contains("*")) {
+      return (head(step).startsWith(head(other)) || head(other).startsWith(head(step)))
+          && (tail(step).endsWith(tail(other)) || tail(other).endsWith(tail(step)));
+    }
+    return step.equals(other) || fits(step, other) || fits(other, step);
   }
 
-  private static boolean begins(String pattern, String step) {
-    int star = pattern.indexOf('*');
-    return star >= 0 && step.regionMatches(0, pattern, 0, star);
+  private static boolean fits(String name, String pattern) {
+    return pattern.contains("*") && name.startsWith(head(pattern)) && name.endsWith(tail(pattern));
+  }
+
+  private static String head(String pattern) {
+    return pattern.substring(0, pattern.indexOf('*'));
+  }
+
+  private static String tail(String pattern) {
+    return pattern.substring(pattern.lastIndexOf('*') + 1);
   }
 }

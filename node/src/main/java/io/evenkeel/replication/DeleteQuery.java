@@ -1,6 +1,10 @@
 package io.evenkeel.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Wish;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 
@@ -12,6 +16,17 @@ import java.util.Map;
  */
 public record DeleteQuery(int mappingVersion, byte[] plan) {
   public static final DeleteQuery ANY = new DeleteQuery(0, new byte[0]);
+
+  /** For {@link Condition.NoIndex}: all that is written under these names or patterns. */
+  public static DeleteQuery ofNames(List<String> names) {
+    return new DeleteQuery(0, String.join(",", names).getBytes(UTF_8));
+  }
+
+  /** Whether one that was made by {@link #ofNames}, or is {@link #ANY}, may concern the name. */
+  public boolean mayHaveName(String name) {
+    return plan.length == 0
+        || Stream.of(new String(plan, UTF_8).split(",")).anyMatch(each -> Wish.mayMeet(each, name));
+  }
 
   /** Runs such queries on listings that are not stored yet. It is slow, and any thread may call. */
   public interface Matcher {

@@ -72,6 +72,10 @@ public record WriteOp(
       return new Arrival(nanos, yields, heldNanos, yields, false, doubtNanos, updated);
     }
 
+    public Arrived request() {
+      return new Arrived(nanos, heldNanos, doubtNanos);
+    }
+
     /** When its client may have made it, if the router kept that waiting. */
     public long earliestNanos() {
       return nanos - heldNanos;

@@ -64,7 +64,7 @@ public final class Coordination {
       "This router has just started. It answers already, and is rehearsing searches for up to 20 s so as to be ready for a full load.";
 
   private static final String OVERTAKEN =
-      "the change goes against a later request, or the coordinators have restarted and cannot rule that out";
+      "the request goes against a later request, or the coordinators have restarted and cannot rule that out";
 
   private static final int CHECKS_TO_DOUBT = 3;
   private static final long RETEST_MILLIS = 200;
@@ -402,7 +402,7 @@ public final class Coordination {
         if (intent.isTooLate()) {
           throw intent.isInDoubt()
               ? unknown(OVERTAKEN + "; it may have been applied before that, and will not be now")
-              : ApiException.overloaded(OVERTAKEN + "; it was not applied");
+              : tooLate();
         }
         awaitVersion(version);
         yield Optional.of(new Outcome.Rejected(version, Outcome.Reason.CONFLICT, OVERTAKEN));
@@ -433,15 +433,34 @@ public final class Coordination {
     if (intent.isNoted() || !intent.countsIn(map())) {
       return false;
     }
-    permit.require();
-    if (isCoordinated()
-        && coordinators.submit(Command.NOTHING, intent, permit).join()
-            instanceof Outcome.Applied(long version)) {
-      awaitVersion(version);
-      return true;
+    awaitVersion(((Outcome.Applied) tell(intent, permit)).version());
+    return true;
+  }
+
+  /** Throws a 429 if a later request has contradicted what this one rests on, or else a 503. */
+  public void requireInTime(Intent question, Permit permit) {
+    while (question.countsIn(map()) && tell(question, permit) instanceof Outcome.Late) {
+      if (question.isTooLate()) {
+        throw tooLate();
+      }
     }
-    throw ApiException.blocked(
-        "no majority of the coordinators answered, so an earlier change may yet go against this request");
+  }
+
+  private Outcome tell(Intent intent, Permit permit) {
+    permit.require();
+    Outcome outcome =
+        isCoordinated()
+            ? coordinators.submit(Command.NOTHING, intent, permit).join()
+            : new Outcome.Unknown();
+    if (outcome instanceof Outcome.Unknown) {
+      throw ApiException.blocked(
+          "no majority of the coordinators answered, so this request cannot be put in order with the changes under way");
+    }
+    return outcome;
+  }
+
+  private static ApiException tooLate() {
+    return ApiException.overloaded(OVERTAKEN + "; it was not applied");
   }
 
   /** Makes a request's plan. To one that only removes, a 404 is as final as success would be. */

@@ -43,12 +43,12 @@ class PrecedenceTest {
   @Test
   void aRequestIsNotLateForItsOwnEntryFromAnEarlierLeader() {
     List<Wish> wishes = List.of(PRESENT, Wish.absent(List.of("index", "*", "aliases")));
-    var logged = new Command.NoteIntent(7, wishes, 0, 0, true);
+    var logged = new Command.NoteIntent(7, wishes, 0, 0, true, false);
     nowNanos += nanos(2_000);
     precedence.applied(new Operation.Batch(List.of(CHANGE, logged)), ClusterMap.EMPTY);
 
     assertThat(admits(intent(ABSENT, 2_000, true), 0)).as("another request").isFalse();
-    assertThat(admits(new Command.NoteIntent(7, wishes, nanos(2_000), 0, true), 0)).isTrue();
+    assertThat(admits(new Command.NoteIntent(7, wishes, nanos(2_000), 0, true, false), 0)).isTrue();
   }
 
   @Test
@@ -72,7 +72,7 @@ class PrecedenceTest {
   }
 
   private Command.NoteIntent intent(Wish wish, int ageMillis, boolean lastTry) {
-    return new Command.NoteIntent(100 + requests++, List.of(wish), nanos(ageMillis), 0, lastTry);
+    return new Command.NoteIntent(100 + requests++, List.of(wish), nanos(ageMillis), 0, lastTry, false);
   }
 
   private boolean admits(Command.NoteIntent intent, int linkMillis) {

@@ -2,6 +2,7 @@ package io.evenkeel.replication.log;
 
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.log.Dates.Verdict;
@@ -79,6 +80,13 @@ final class LaterDeletes {
 
   /** Judges a write by the latest that may match it. */
   Verdict judge(WriteOp op, WriteOp.Arrival request) {
+    if (op.condition() instanceof Condition.NoIndex missing) {
+      return deletes.stream()
+          .filter(each -> each.query.mayHaveName(missing.name()))
+          .findFirst()
+          .map(each -> dates.judge(request, each.asked))
+          .orElse(Verdict.IN_TIME);
+    }
     // A question stands for a write whose listing is not here.
     int first =
         firstMatches == null || op.onlyAsks()

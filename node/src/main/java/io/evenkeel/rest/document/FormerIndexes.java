@@ -6,6 +6,7 @@ import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.index.IndexNames;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Meanings;
 import io.evenkeel.rest.index.Meanings.Former;
@@ -13,6 +14,9 @@ import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.Permit;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.HashSet;
+import io.evenkeel.runtime.ApiException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -36,6 +40,9 @@ final class FormerIndexes {
   private final DocumentClient documents;
   private final Permit permit;
   private final WriteOp.Arrival arrival;
+
+  /** Names that no later request tried to delete before they had an index. */
+  private final Set<String> undeleted = new HashSet<>();
 
   FormerIndexes(Indexes indexes, DocumentClient documents, Permit permit, WriteOp.Arrival arrival) {
     this.indexes = indexes;
@@ -81,6 +88,7 @@ final class FormerIndexes {
 
   private boolean ask(String name, Former former, List<PendingAction> jobs) {
     if (former.indexId() == NoIndex.INDEX_ID) {
+      requireUndeleted(name, jobs);
       tellNoIndex(new NoIndex(name, false), jobs);
       return true;
     }
@@ -99,6 +107,25 @@ final class FormerIndexes {
     return true;
   }
 
+  /** Creates the index unless the name comes to be in use, or throws a 429 if it is too late. */
+  void create(String name) {
+    if (indexes.createIfMissing(name, arrival.request(), permit)) {
+      undeleted.add(name);
+    }
+  }
+
+  /** Only the coordinators know of a request to delete an index that found none. */
+  private void requireUndeleted(String name, List<PendingAction> jobs) {
+    try {
+      if (!undeleted.contains(name)) {
+        indexes.requireNoLaterDeletion(name, arrival.request(), permit);
+        undeleted.add(name);
+      }
+    } catch (ApiException e) {
+      jobs.stream().filter(PendingAction::isOpen).forEach(job -> job.fail(e));
+    }
+  }
+
   /**
    * Takes jobs that have found no index under the name, and has their groups note the deletes among
    * them. Returns whether it has asked any, whose answer may have brought the index after all.
@@ -114,7 +141,7 @@ final class FormerIndexes {
   }
 
   private void tellNoIndex(NoIndex condition, List<PendingAction> jobs) {
-    if (indexes.groupsNoteMissingIndexes()) {
+    if (indexes.groupsNoteMissingIndexes() && condition.name().length() <= IndexNames.MAX_BYTES) {
       List<PendingAction> open = jobs.stream().filter(PendingAction::isOpen).toList();
       endRefused(open, send(open, id -> WriteOp.delete(NoIndex.INDEX_ID, 0, id, condition)));
     }

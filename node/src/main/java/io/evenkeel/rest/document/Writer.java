@@ -12,7 +12,6 @@ import io.evenkeel.rest.index.Catalog;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import java.util.ArrayList;
@@ -194,8 +193,7 @@ final class Writer {
           return;
         }
         if (!creators(jobs).isEmpty()) {
-          var request = new Arrived(arrival.nanos(), arrival.heldNanos(), arrival.doubtNanos());
-          coordinate(() -> indexes.createIfMissing(name, request, permit));
+          coordinate(() -> formerIndexes.create(name));
           return;
         }
         setbacks.holdBack(slice);

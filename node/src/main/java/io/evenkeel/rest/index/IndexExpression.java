@@ -79,12 +79,11 @@ public record IndexExpression(
         parts, ignoreUnavailable, allowNone, expands, false, unrestored, unreadable);
   }
 
-  /** Whether one of its plain names is that of no index or alias. */
-  public boolean namesNothingIn(Catalog catalog) {
+  /** Those of its names and patterns that an index which is yet to be created could have. */
+  public List<String> openIn(Catalog catalog) {
     return parts.stream()
-        .anyMatch(
-            part ->
-                !part.startsWith("-") && !part.contains("*") && catalog.resolve(part).isEmpty());
+        .filter(part -> !part.startsWith("-") && catalog.resolve(part).isEmpty())
+        .toList();
   }
 
   /** For requests that read no listing. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** OpenSearch's rules for the name of a new index or alias, and of the like. */
 public final class IndexNames {
   private static final String FORBIDDEN = "\\/*?\"<>| ,#:";
-  private static final int MAX_BYTES = 255;
+  public static final int MAX_BYTES = 255;
 
   private IndexNames() {}
 

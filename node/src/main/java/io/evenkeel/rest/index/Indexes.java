@@ -10,6 +10,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Intent;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.map.Wish;
 import io.evenkeel.replication.Condition.NoIndex;
 import io.evenkeel.replication.Condition.Unchanged;
 import io.evenkeel.rest.Coordination;
@@ -197,22 +198,56 @@ public final class Indexes {
     return toWrite(name);
   }
 
-  /** Creates an index from the templates, unless the name is or comes to be in use. Blocks. */
-  public void createIfMissing(String name, Arrived request, Permit permit) {
+  /**
+   * Creates an index from the templates, unless the name is or comes to be in use. Returns whether
+   * it has. Blocks.
+   */
+  public boolean createIfMissing(String name, Arrived request, Permit permit) {
     Intent intent = null;
     for (var change = newChange(); change.before().resolve(name).isEmpty(); change = newChange()) {
       Definition definition = Definition.of(templates.under(name, Json.object()), false);
       create(change, name, definition, false);
       if (intent == null) {
-        intent = new Intent(request, Wishes.toCreate(name, definition.aliases()));
+        intent = new Intent(request, Wishes.toCreateByWriting(name, definition.aliases()));
       }
-      submit(change, intent, permit);
+      if (submit(change, intent, permit)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Throws a 429 if a later request has asked to delete an index of that name. Blocks. */
+  public void requireNoLaterDeletion(String name, Arrived request, Permit permit) {
+    coordination.requireInTime(Intent.asking(request, Wishes.toHave(name)), permit);
+  }
+
+  /**
+   * Throws a 429 if a later request has created one of the selected indexes, or changed how those
+   * names lead to it. It blocks only if some index has changed since this request came.
+   */
+  public void requireMeantOnArrival(
+      List<String> names, List<OpenIndex> selected, Arrived request, Permit permit) {
+    if (meanings.mayHaveChangedSince(request.nanos() - request.heldNanos())) {
+      List<Wish> wishes =
+          selected.stream()
+              .flatMap(index -> Wishes.toFindAsItWas(index.name(), names).stream())
+              .toList();
+      coordination.requireInTime(Intent.asking(request, wishes), permit);
     }
   }
 
   /** Creates an index from a body of settings, mappings and aliases. Blocks. */
   void create(String name, RestRequest request, boolean restored) {
     Definition definition = define(name, request.body(), restored);
+    if (catalog().index(name) != null) {
+      try {
+        // Clients take "already exists" for success, so no earlier deletion may follow it.
+        var _ = coordination.note(new Intent(request.arrived(), Wishes.toHave(name)), request.permit());
+      } catch (ApiException _) {
+        // It is an error all the same, and one that applications need in order to start.
+      }
+    }
     change(
         new Intent(request.arrived(), Wishes.toCreate(name, definition.aliases())),
         request.permit(),

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * other may take effect in either order, so each wish is as narrow as it can be.
  */
 final class Wishes {
+  private static final String NAME = "name";
+  private static final String EXISTS = "exists";
+  private static final String CREATED = "created";
   private static final String SETTINGS = "settings";
   private static final String MAPPINGS = "mappings";
   private static final String ALIASES = "aliases";
@@ -28,11 +31,29 @@ final class Wishes {
 
   /** Any two agree, since the second of them finds that the index exists. */
   static List<Wish> toCreate(String index, ObjectNode aliases) {
+    var wishes = new ArrayList<>(toHave(index));
+    Stream.of(SETTINGS, MAPPINGS).forEach(part -> wishes.add(Wish.of(path(index, part), CREATED)));
+    aliases.forEachEntry((alias, options) -> wishes.add(of(path(index, ALIASES, alias), options)));
+    return wishes;
+  }
+
+  /** A first write's. It was not meant for a new index if the name was an alias when it came. */
+  static List<Wish> toCreateByWriting(String index, ObjectNode aliases) {
+    var wishes = new ArrayList<>(toCreate(index, aliases));
+    wishes.add(Wish.of(List.of(NAME, index), CREATED));
+    return wishes;
+  }
+
+  /** Only a deletion contradicts it. */
+  static List<Wish> toHave(String index) {
+    return List.of(Wish.of(path(index, EXISTS), CREATED));
+  }
+
+  /** That the index is not new, and is reached by those names as before. No other agrees. */
+  static List<Wish> toFindAsItWas(String index, List<String> names) {
     return Stream.concat(
-            Stream.of(SETTINGS, MAPPINGS).map(part -> Wish.of(path(index, part), "created")),
-            aliases
-                .propertyStream()
-                .map(each -> of(path(index, ALIASES, each.getKey()), each.getValue())))
+            Stream.of(path(index, EXISTS)), patterns(names).map(name -> path(index, ALIASES, name)))
+        .map(path -> Wish.of(path, "as it was"))
         .toList();
   }
 
@@ -58,9 +79,10 @@ final class Wishes {
         indexes.stream()
             .map(index -> path(index, ALIASES, alias))
             .forEach(path -> wishes.add(options == null ? Wish.absent(path) : of(path, options)));
-        if (options != null) {
-          wishes.add(Wish.of(List.of("alias", alias), moves ? indexes.toString() : ""));
-        }
+        wishes.add(
+            options == null
+                ? Wish.absent(List.of(NAME, alias))
+                : Wish.of(List.of("alias", alias), moves ? indexes.toString() : ""));
       }
     }
     return wishes;

@@ -25,7 +25,6 @@ import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.search.ByQueryRequest.Kind;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
@@ -76,7 +75,6 @@ public final class ByQuery implements TaskWork {
    * Its writes do not yield, since a date grows vague over hours. Their conditions guard them
    * instead.
    */
-  private final Arrived arrived;
 
   private final WriteOp.Arrival arrival;
 
@@ -119,8 +117,7 @@ public final class ByQuery implements TaskWork {
     tally = new ByQueryTally(request);
     waitedFor = http.params().flag("wait_for_completion", true);
     client = waitedFor ? http.permit() : Permit.ALWAYS;
-    arrived = http.arrived();
-    arrival = WriteOp.Arrival.of(arrived, false);
+    arrival = WriteOp.Arrival.of(http.arrived(), false);
     long nowMillis = searcher.clock().millis();
     indexes.catchUp();
     if (kind == Kind.DELETE) {
@@ -143,20 +140,27 @@ public final class ByQuery implements TaskWork {
       var _ =
           source.check(); // A refusal by the last index must come before any write to the first.
     }
+    if (kind != Kind.UPDATE) {
+      indexes.requireMeantOnArrival(request.indexes().parts(), selected, http.arrived(), http.permit());
+    }
     Destination destination = request.destination();
     if (destination != null) {
       target = indexes.catalog().toWrite(destination.index());
       refuseIfSource(target == null ? destination.index() : target.name());
+      List<OpenIndex> written = target == null ? List.of() : List.of(target);
+      indexes.requireMeantOnArrival(List.of(destination.index()), written, http.arrived(), http.permit());
     }
   }
 
   /**
-   * A delete that finds no index has deleted all that there was, so no earlier write may follow it
-   * by creating one. The groups' replies bring any index that was made meanwhile.
+   * No earlier write may follow a delete by creating an index that it would have selected.
+   * The groups' replies bring any index that was made meanwhile.
    */
   private void stopEarlierFirstWrites(Permit permit) {
-    if (indexes.groupsNoteMissingIndexes() && request.indexes().namesNothingIn(indexes.catalog())) {
-      refresher.documents().settleAll(NoIndex.INDEX_ID, arrival, DeleteQuery.ANY, permit).join();
+    List<String> names = request.indexes().openIn(indexes.catalog());
+    if (indexes.groupsNoteMissingIndexes() && !names.isEmpty()) {
+      DeleteQuery query = DeleteQuery.ofNames(names);
+      refresher.documents().settleAll(NoIndex.INDEX_ID, arrival, query, permit).join();
       indexes.catchUpWithServers();
     }
   }
@@ -378,7 +382,7 @@ public final class ByQuery implements TaskWork {
           : rewrites.index(found);
     }
     if (target == null) {
-      target = indexes.findOrCreate(destination.index(), arrived, permit);
+      target = indexes.findOrCreate(destination.index(), arrival.request(), permit);
       refuseIfSource(target.name()); // The name may have become an alias since the request came.
     }
     return rewrites.copy(found, stored -> stillMatches(page, stored), destination, target);

@@ -25,6 +25,7 @@ class LateChangesTest {
       "POST /_aliases {'actions': [{'remove': {'index': '%s', 'alias': 'live'}},"
           + " {'add': {'index': '%s', 'alias': 'live'}}]}";
   private static final String TEMPLATE = "PUT /_index_template/t {'index_patterns': ['%s']}";
+  private static final String WIPE = "/_delete_by_query {'query': {'match_all': {}}}";
   private static final String FIELDS = "PUT /a/_mapping {'properties': {%s}}";
 
   enum Holdup {
@@ -70,6 +71,7 @@ class LateChangesTest {
     play(
         () -> {
           refused(holdup, "PUT /c", "DELETE /c");
+          refused(holdup, "DELETE /a", "PUT /a");
           refused(holdup, "PUT /d/_doc/1 {}", "DELETE /d?ignore_unavailable");
           refused(holdup, "PUT /a/_alias/other", "DELETE /*/_alias/other");
           refused(holdup, MOVE.formatted("b", "a"), MOVE.formatted("*", "b"));
@@ -110,15 +112,47 @@ class LateChangesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"DELETE /c/_doc/1", "POST /c/_delete_by_query {'query': {'match_all': {}}}"})
+      strings = {"DELETE /c/_doc/1", "POST /c" + WIPE, "POST /c*" + WIPE, "POST /_all" + WIPE})
   void aFirstWriteUndoesNoDeleteThatFoundNoIndex(String delete) {
     play(
         () -> {
           assertThat(race(Holdup.CUT_OFF, "PUT /c/_doc/1 {}", delete).status()).isEqualTo(429);
           assertThat(send(1, "GET /c/_doc/1").get().status()).isEqualTo(404);
 
-          assertThat(send(1, delete.replace("/c/", "/d/")).get().status()).isEqualTo(404);
+          assertThat(send(1, delete.replace("/c", "/d")).get().status()).isIn(200, 404);
           assertThat(send(0, "PUT /d/_doc/1 {}").get().status()).isEqualTo(201);
+        });
+  }
+
+  @Test
+  void butGoesOnAfterDeletesUnderOtherNames() {
+    play(() -> made(Holdup.UNREAD, "PUT /c/_doc/1 {}", "POST /d,e*" + WIPE, "DELETE /*-old"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFirstWriteDoesNotOutliveTheDeletionOfItsName(Holdup holdup) {
+    play(
+        () -> {
+          refused(holdup, "PUT /c/_doc/1 {}", "DELETE /c", "PUT /c");
+          assertThat(send(1, "GET /c/_doc/1").get().status()).isEqualTo(404);
+        });
+  }
+
+  @Test
+  void aWriteCreatesNoIndexInPlaceOfAnAliasThatWasRemovedAfterIt() {
+    play(() -> refused(Holdup.UNREAD, "PUT /live/_doc/1 {}", "DELETE /b/_alias/live", "DELETE /b"));
+  }
+
+  @Test
+  void aDeleteByQueryEmptiesNoIndexThatALaterRequestGaveItsName() {
+    play(
+        () -> {
+          refused(Holdup.UNREAD, "POST /live" + WIPE, MOVE.formatted("b", "jobs"));
+          assertThat(send(1, "GET /jobs/_doc/1").get().status()).isEqualTo(200);
+
+          made(Holdup.UNREAD, "POST /live" + WIPE, "PUT /c", "PUT /jobs/_alias/other");
+          assertThat(send(1, "GET /jobs/_doc/1").get().status()).isEqualTo(404);
         });
   }
 
@@ -210,7 +244,7 @@ class LateChangesTest {
       slow.node.pause();
     }
     Stream.of(later)
-        .forEach(each -> assertThat(send(1, each).get().status()).as(each).isIn(200, 201, 404));
+        .forEach(each -> assertThat(send(1, each).get().status()).as(each).isIn(200, 201, 400, 404));
     afterLater.run();
     int leader = run.cluster.coordinators.leader();
     if (holdup == Holdup.ELECTION) {
