@@ -48,7 +48,13 @@ public sealed interface Command {
    * @param onlyAsks whether it is judged, though it follows no change, and then forgotten
    */
   @Since(NoteIntent.LEVEL)
-  record NoteIntent(long request, List<Wish> wishes, long ageNanos, long heldNanos, boolean lastTry, boolean onlyAsks)
+  record NoteIntent(
+      long request,
+      List<Wish> wishes,
+      long ageNanos,
+      long heldNanos,
+      boolean lastTry,
+      boolean onlyAsks)
       implements Command {
     public static final int LEVEL = 17;
   }

@@ -100,7 +100,8 @@ public final class Intent {
         wishes,
         nowNanos - arrived.nanos() - arrived.doubtNanos(),
         arrived.heldNanos() + arrived.doubtNanos(),
-        lateTries >= MOST_RETRIES, onlyAsks);
+        lateTries >= MOST_RETRIES,
+        onlyAsks);
   }
 
   /** Takes the outcome of a command that was sent with it. */

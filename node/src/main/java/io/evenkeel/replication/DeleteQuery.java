@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Wish;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a delete by query matches. Leaders keep it, to refuse the earlier writes that would undo it.

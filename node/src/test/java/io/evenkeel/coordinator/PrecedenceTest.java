@@ -72,7 +72,8 @@ class PrecedenceTest {
   }
 
   private Command.NoteIntent intent(Wish wish, int ageMillis, boolean lastTry) {
-    return new Command.NoteIntent(100 + requests++, List.of(wish), nanos(ageMillis), 0, lastTry, false);
+    return new Command.NoteIntent(
+        100 + requests++, List.of(wish), nanos(ageMillis), 0, lastTry, false);
   }
 
   private boolean admits(Command.NoteIntent intent, int linkMillis) {

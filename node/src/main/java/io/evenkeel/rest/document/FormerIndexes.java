@@ -11,12 +11,12 @@ import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Meanings;
 import io.evenkeel.rest.index.Meanings.Former;
 import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.HashSet;
-import io.evenkeel.runtime.ApiException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 

@@ -243,7 +243,8 @@ public final class Indexes {
     if (catalog().index(name) != null) {
       try {
         // Clients take "already exists" for success, so no earlier deletion may follow it.
-        var _ = coordination.note(new Intent(request.arrived(), Wishes.toHave(name)), request.permit());
+        var _ =
+            coordination.note(new Intent(request.arrived(), Wishes.toHave(name)), request.permit());
       } catch (ApiException _) {
         // It is an error all the same, and one that applications need in order to start.
       }

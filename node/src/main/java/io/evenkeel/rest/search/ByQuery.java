@@ -75,7 +75,6 @@ public final class ByQuery implements TaskWork {
    * Its writes do not yield, since a date grows vague over hours. Their conditions guard them
    * instead.
    */
-
   private final WriteOp.Arrival arrival;
 
   /** When the request came, on each group's clock. */
@@ -141,20 +140,22 @@ public final class ByQuery implements TaskWork {
           source.check(); // A refusal by the last index must come before any write to the first.
     }
     if (kind != Kind.UPDATE) {
-      indexes.requireMeantOnArrival(request.indexes().parts(), selected, http.arrived(), http.permit());
+      indexes.requireMeantOnArrival(
+          request.indexes().parts(), selected, http.arrived(), http.permit());
     }
     Destination destination = request.destination();
     if (destination != null) {
       target = indexes.catalog().toWrite(destination.index());
       refuseIfSource(target == null ? destination.index() : target.name());
       List<OpenIndex> written = target == null ? List.of() : List.of(target);
-      indexes.requireMeantOnArrival(List.of(destination.index()), written, http.arrived(), http.permit());
+      indexes.requireMeantOnArrival(
+          List.of(destination.index()), written, http.arrived(), http.permit());
     }
   }
 
   /**
-   * No earlier write may follow a delete by creating an index that it would have selected.
-   * The groups' replies bring any index that was made meanwhile.
+   * No earlier write may follow a delete by creating an index that it would have selected. The
+   * groups' replies bring any index that was made meanwhile.
    */
   private void stopEarlierFirstWrites(Permit permit) {
     List<String> names = request.indexes().openIn(indexes.catalog());

@@ -244,7 +244,8 @@ class LateChangesTest {
       slow.node.pause();
     }
     Stream.of(later)
-        .forEach(each -> assertThat(send(1, each).get().status()).as(each).isIn(200, 201, 400, 404));
+        .forEach(
+            each -> assertThat(send(1, each).get().status()).as(each).isIn(200, 201, 400, 404));
     afterLater.run();
     int leader = run.cluster.coordinators.leader();
     if (holdup == Holdup.ELECTION) {
