@@ -19,6 +19,8 @@ So does each command, so that it finds its own side's leader. A router that pass
 
 Counting the catalog alone is not enough. Two sides that only take writes have equal catalogs, and would be joined by epoch. So a version also counts if a group evicts a running server or goes on without a lost holder **while a coordinator is missing**. Both sides of a partition miss one.
 
+That still left a side that has all its servers, and evicts nobody, while the other declares them all lost and starts new ones. It passed for the other's past, and took its deletions. So a leader whose map is vouched for also counts once when a coordinator has been missing for 2 s.
+
 | Also tried, on paper | What broke |
 |---|---|
 | Count every election, or every `declare-lost` | Restored coordinators elect a leader, and may need a `declare-lost`, before they hear the server that knows most |

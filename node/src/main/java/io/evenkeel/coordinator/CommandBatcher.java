@@ -1,9 +1,9 @@
 package io.evenkeel.coordinator;
 
+import io.evenkeel.map.CatalogHistory;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
-import io.evenkeel.map.History;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Publications;
 import io.evenkeel.runtime.Loop;
@@ -152,7 +152,7 @@ final class CommandBatcher {
     lastEntryNanos = loop.nowNanos();
     var commands = new ArrayList<Command>();
     batch.forEach(each -> commands.addAll(each.commands()));
-    if (runner.map().featureLevel() >= History.LEVEL) {
+    if (runner.map().featureLevel() >= CatalogHistory.LEVEL) {
       commands.add(new Command.Sign(token, runner.missesCoordinator()));
     }
     Replies.onLoop(

@@ -42,9 +42,9 @@ final class Reconciler {
   /**
    * A server that has a fork.
    *
-   * @param listed whether the leader's map has a server of its name that is not gone
+   * @param listedAs its number in the leader's map at the time, or -1 if it was gone or unknown
    */
-  private record Forked(ServerInfo server, boolean listed, long foundNanos) {}
+  private record Forked(ServerInfo server, int listedAs, long foundNanos) {}
 
   private final Supplier<ClusterMap> map;
   private final CommandBatcher batcher;
@@ -87,12 +87,12 @@ final class Reconciler {
 
   private boolean stands(Forked finding) {
     return loop.nowNanos() - finding.foundNanos < FORGET_NANOS
-        && finding.listed == isListed(finding.server.name());
+        && finding.listedAs == numberOf(finding.server.name());
   }
 
-  private boolean isListed(String name) {
+  private int numberOf(String name) {
     ServerInfo server = map.get().serverNamed(name);
-    return server != null && server.state() != ServerInfo.State.GONE;
+    return server == null || server.state() == ServerInfo.State.GONE ? -1 : server.id();
   }
 
   /** Merges the newest map that any server has, and in any case skips ahead. */
@@ -195,7 +195,7 @@ final class Reconciler {
       forked.remove(node);
       return MapMerger.conflict(own, found) == null ? Optional.of(found) : Optional.empty();
     }
-    if (forked.put(node, new Forked(server, isListed(name), loop.nowNanos())) == null) {
+    if (forked.put(node, new Forked(server, numberOf(name), loop.nowNanos())) == null) {
       LOG.error("{} has a fork of the map. Nothing of it is merged.", name);
     }
     return Optional.empty();

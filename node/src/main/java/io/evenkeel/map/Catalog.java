@@ -18,7 +18,7 @@ public record Catalog(
   private static final Set<String> BOOKKEEPING =
       Set.of(
           ClusterMap.LEVEL_ENTRY,
-          History.ENTRY,
+          CatalogHistory.ENTRY,
           Level16Dates.ITEMS_ENTRY,
           Level16Dates.PARTS_ENTRY);
 

@@ -169,17 +169,25 @@ public sealed interface Command {
   record DeclareLost(int server) implements Order {}
 
   /** The same for a server that has a fork of the map, and is given as that fork lists it. */
-  @Since(History.LEVEL)
+  @Since(CatalogHistory.LEVEL)
   record DeclareForkLost(ServerInfo server) implements Order {}
 
   /**
-   * Ends each of a leader's batches, and says how the {@link History} is to count it.
+   * Ends each of a leader's batches, and says how the {@link CatalogHistory} is to count it.
    *
    * @param token drawn at random for one spell as the leader
    * @param missesCoordinator whether some coordinator does not follow this leader just now
    */
-  @Since(History.LEVEL)
+  @Since(CatalogHistory.LEVEL)
   record Sign(long token, boolean missesCoordinator) implements Command {}
+
+  /**
+   * The leader's note that it has begun to miss a coordinator, which may go on to lead a cluster of
+   * its own. The {@link CatalogHistory} counts it, so that this side never passes for that one's
+   * past.
+   */
+  @Since(CatalogHistory.LEVEL)
+  record NoteAbsence() implements Command {}
 
   /** Sets an entry of the registry, if it is still {@code expected}. A null stands for no entry. */
   record SetEntry(String key, @Nullable String expected, @Nullable String value) implements Order {}

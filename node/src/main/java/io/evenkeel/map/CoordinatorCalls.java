@@ -21,7 +21,7 @@ public final class CoordinatorCalls {
       List<Command> commands,
       @Nullable Ticket ticket,
       boolean canWait,
-      History.@Since(History.LEVEL) @Nullable Point history)
+      CatalogHistory.@Since(CatalogHistory.LEVEL) @Nullable Point history)
       implements Bypass.Passable<Reply> {}
 
   /** Asks the leader for a {@link Ticket}. */
@@ -71,7 +71,7 @@ public final class CoordinatorCalls {
       String detail,
       List<String> awaited,
       List<LogPosition> rolledBack,
-      @Since(History.LEVEL) List<ServerInfo> forked) {
+      @Since(CatalogHistory.LEVEL) List<ServerInfo> forked) {
 
     public static final String LEADS = "leads";
 

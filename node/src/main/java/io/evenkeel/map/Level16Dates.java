@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * The two entries of the registry that a map has at feature level 16, in place of a {@link
- * History}. Frozen: every release must write the same text from the same log.
+ * CatalogHistory}. Frozen: every release must write the same text from the same log.
  */
 final class Level16Dates {
   static final int LEVEL = 16;

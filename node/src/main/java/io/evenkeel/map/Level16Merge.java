@@ -14,9 +14,9 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * How two catalogs are joined up to feature level 16, where maps have no {@link History}. Frozen,
- * with its faults: a log of that level holds a {@link Command.Merge} and not its result, so every
- * release must replay it to the same map.
+ * How two catalogs are joined up to feature level 16, where maps have no {@link CatalogHistory}.
+ * Frozen, with its faults: a log of that level holds a {@link Command.Merge} and not its result, so
+ * every release must replay it to the same map.
  */
 final class Level16Merge {
   /** An index as one of the two maps has it. */

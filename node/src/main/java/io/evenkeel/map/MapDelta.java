@@ -34,7 +34,7 @@ public record MapDelta(
     long founding,
     @Nullable Map<String, String> registry,
     @Nullable Growth growth,
-    History.@Since(History.LEVEL) @Nullable Point follows) {
+    CatalogHistory.@Since(CatalogHistory.LEVEL) @Nullable Point follows) {
 
   /** The map of this version, given the one before. */
   public ClusterMap applyTo(ClusterMap before) {
@@ -54,7 +54,7 @@ public record MapDelta(
 
   /** False if it was made from a map of another history. */
   boolean mayFollow(ClusterMap before) {
-    return follows == null || follows.equals(History.endOf(before));
+    return follows == null || follows.equals(CatalogHistory.endOf(before));
   }
 
   /** The length of the text that users have put in it. */

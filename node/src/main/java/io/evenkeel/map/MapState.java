@@ -166,6 +166,7 @@ public final class MapState {
         case Command.PinWords pin -> index.pin(pin.pin(), pin.unpin());
         case Command.SetEntry entry -> draft.setEntry(entry);
         case Command.NoteIntent _ -> {}
+        case Command.NoteAbsence _ -> draft.noteAbsence();
         case Command.Sign sign -> draft.sign(sign);
         case Command.DatePins _ -> draft.datePins();
         case Command.Found(long founding) -> draft.found(founding);

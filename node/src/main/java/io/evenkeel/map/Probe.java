@@ -21,7 +21,7 @@ public record Probe() implements Bypass.Passable<Probe.Reply> {
       List<LogPosition> commits,
       Level disk,
       @Since(16) Boolean stuck,
-      History.@Since(History.LEVEL) @Nullable Point history) {
+      CatalogHistory.@Since(CatalogHistory.LEVEL) @Nullable Point history) {
     public Reply {
       stuck = Boolean.TRUE.equals(stuck);
     }

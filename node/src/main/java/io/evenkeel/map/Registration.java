@@ -77,7 +77,7 @@ public final class Registration {
                     commits.get(),
                     disk.get(),
                     stuck.getAsBoolean(),
-                    History.endOf(maps.known()))));
+                    CatalogHistory.endOf(maps.known()))));
     calls.serve(Probe.Compare.class, loop, ask -> compare(ask, self.name(), maps));
     calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.known()));
     calls.serve(Probe.Reach.class, loop, ask -> reaches(ask.server(), maps.current(), calls));

@@ -218,7 +218,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
         Stream.concat(batch.stream().map(Waiting::command), note).toList(),
         ticket,
         batch.getFirst().canWait(),
-        History.endOf(maps.current()));
+        CatalogHistory.endOf(maps.current()));
   }
 
   private void send(List<Waiting> batch, int attempt) {

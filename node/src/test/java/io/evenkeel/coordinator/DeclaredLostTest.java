@@ -6,8 +6,10 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LossCheck;
+import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.MapState;
 import io.evenkeel.runtime.Address;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -174,6 +176,30 @@ class DeclaredLostTest extends RestorableCluster {
     assertThat(rig.leadersMap().serverNamed("server-3").live()).isTrue();
     assertThat(stranger.maps().current()).isEqualTo(rig.leadersMap());
     assertThat(forkedAt(0)).isEmpty();
+  }
+
+  @Test
+  void aSideThatHadOnlyTakenWritesIsNotTakenOverByOneThatDeclaredAllItsServersLost() {
+    List<Address> far = new ArrayList<>(rig.cluster.coordinators().subList(1, 3));
+    servers.forEach(server -> far.add(server.node().self()));
+    for (Address a : far) {
+      for (Address b : List.of(rig.coordinators.address(0), client.node().self())) {
+        rig.world.cut(a, b);
+        rig.world.cut(b, a);
+      }
+    }
+    rig.world.runFor(LONG);
+    List.of(1, 2).forEach(i -> rig.await(client.coordinators().declareLost(i)));
+    rig.world.runFor(LONG);
+    THREE.forEach(server -> apply(new Command.DeclareLost(server)));
+    apply(new Command.DeleteIndex(client.maps().current().indexes().getFirst().id()));
+
+    rig.world.heal();
+    rig.world.runFor(LONG);
+
+    assertThat(farMap().indexes()).hasSize(1);
+    assertThat(servers).allMatch(server -> server.maps().current().equals(farMap()));
+    assertThat(MapMerger.conflict(rig.coordinators.get(0).map(), farMap())).contains("forked");
   }
 
   @Test

@@ -2,8 +2,8 @@ package io.evenkeel.replication.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.CatalogHistory;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.History;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Probe;
@@ -38,8 +38,8 @@ final class SeenCommits {
   }
 
   private void follow(ClusterMap map) {
-    if (!Objects.equals(History.endOf(followed), History.endOf(map))
-        && History.haveForked(followed, map)) {
+    if (!Objects.equals(CatalogHistory.endOf(followed), CatalogHistory.endOf(map))
+        && CatalogHistory.haveForked(followed, map)) {
       seen.clear();
     }
     followed = map;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: forks are never merged, so a history is one line, and its last count stands for all
  * of it. That is why old tokens can be forgotten.
  */
-public final class History {
+public final class CatalogHistory {
   /** The feature level from which changes are counted. */
   public static final int LEVEL = 17;
 
@@ -45,7 +45,7 @@ public final class History {
     }
   }
 
-  private History() {}
+  private CatalogHistory() {}
 
   /** Whether the two are compared by their histories. If not, {@link Level16Merge} joins them. */
   static boolean judges(ClusterMap one, ClusterMap other) {
@@ -88,11 +88,10 @@ public final class History {
 
   private static boolean hasHad(ClusterMap map, IndexInfo index) {
     IndexInfo own = map.index(index.id());
-    return own == null
-        ? map.lineage().deletes(index) || index.id() <= map.lineage().upgradedAt()
-        : own.equals(index)
-            || (own.createdMillis() == index.createdMillis()
-                && own.mappingVersion() > index.mappingVersion());
+    if (own == null || own.createdMillis() != index.createdMillis()) {
+      return map.lineage().deletes(index) || index.id() <= map.lineage().upgradedAt();
+    }
+    return own.equals(index) || own.mappingVersion() > index.mappingVersion();
   }
 
   /** The next map's registry, with one change more than the last map's under that token. */
