@@ -1,5 +1,7 @@
 # A write that is held up gives way, and one that races need not
 
+This was the rule of `7b49efde`. [The order of arrival](order-of-arrival.md) has replaced it.
+
 Behind a proxy, a router cannot see that a client has given up. So a leader refuses a write if a later request has written its id. But clients that all still wait overtake each other too, and want no refusal.
 
 One tolerance cannot serve both. We had come to have four: 75 ms, 10 ms after a delete, 0.25 s for each race that an update lost, and nothing for a conflict over its own fields. They [refused ordinary races](bugs/retried-updates-get-429.md).

@@ -11,8 +11,8 @@ Kind: other promise
 
 **Fix.** A leader remembers its last 1,024 deletes that won such a race, and lets their requests write over those tombstones. Giving the tombstone its own request's date would have let a given-up write follow the edit.
 
-**Limit.** A new leader does not know of them.
+That list has since gone: such a bulk is [superseded](../order-of-arrival.md) whole.
 
-**Test.** `BusyIdTest.aRequestThatReplacesAListingGivesWayToALaterDeleteButNotToItsOwn`.
+**Test.** `BusyIdTest.aRequestThatReplacesAListingGivesWayWholeToALaterWrite`.
 
 **Cost.** None.

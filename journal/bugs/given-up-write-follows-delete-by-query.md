@@ -1,6 +1,6 @@
 # A given-up write of a new id outlived a later delete by query
 
-Status: partly fixed
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of the core.
@@ -12,8 +12,9 @@ Kind: lost data
 **Fix.** Each leader remembers the deletes by query, and refuses the [held-up](../held-up-writes.md) writes of earlier requests [that they match](unrelated-query-refuses-new-listings.md).
 Followers learn the date of each index's last one with the delete's roll call, and joiners with their first entries. So a new leader knows it too.
 
-**Limit.** A barrier [logs nothing](../stamps.md#barriers), so the date is lost if all of a group's members restart at once while the router stays frozen. Assuming a delete after each start would refuse the writes that wait for that start. `HeldUpWritesTest.andOneWhoseMembersAllRestartedAtOnce` is the `@KnownBug`.
+**Second fix.** A write that was only slow still outlived the delete. So did any write if all members restarted, since a barrier [logs nothing](../stamps.md#barriers).
+Now [every write gives way](../order-of-arrival.md), and a leader that no member has told of past deletes assumes one just before its server started.
 
-**Test.** In `HeldUpWritesTest`: `aNewIdGivesWayToALaterWriteByQueryIfItIsHeldUp`, `aNewLeaderKnowsOfAnEarlierDeleteByQuery` and `soDoesOneThatHasJoinedSince`.
+**Test.** In `HeldUpWritesTest`: `aNewIdGivesWayToALaterWriteByQuery`, `andOneWhoseMembersAllRestartedAtOnce`, `aNewLeaderKnowsOfAnEarlierDeleteByQuery` and `soDoesOneThatHasJoinedSince`.
 
-**Cost.** A new leader refuses those writes even if the query would not have matched them.
+**Cost.** A new leader refuses those writes even if the query would not have matched them. Writes that span a restart of all members get a 429.

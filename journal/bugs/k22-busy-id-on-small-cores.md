@@ -1,6 +1,6 @@
 # Writes to one busy id get 429s on starved cores
 
-Status: partly fixed
+Status: fixed
 Kind: other
 
 **Found by** [runs on 288 servers](../busy-ids.md).
@@ -11,7 +11,7 @@ Kind: other
 
 **Cause.** The writes were [late](../../docs/replication.md#late-writes): a request that came over 0.25 s after them had written the id, or 10 ms if their router had stalled. That refusal keeps a write from undoing a later one. A starved router cannot tell a client that waits from one whose close a proxy hides.
 
-**Fix.** Three kinds of refusal were needless, and are gone.
+**First fix.** Three kinds of refusal were needless, and are gone.
 
 - A slow attempt made [its request look later than it was](later-write-is-refused-as-earlier.md).
 - Requests that shared a part all counted as held up if one did. Each is now judged by when it came.
@@ -25,6 +25,8 @@ Three clusters of three servers and three routers then took turns on four busy c
 | Before | 250 of 1,571 | 4 to 28% |
 | After | 107 of 1,741 | 0 to 17% |
 
-**Limit.** A write that a later request has really passed is still refused. A wider tolerance would let given-up writes undo later ones. Acknowledging a late write without applying it would leave it no version.
+**Fix.** A write that a later request had really passed was still refused. It is now [superseded](../order-of-arrival.md), and gets a 200.
 
-**Test.** `ReachOfHoldupsTest.aRequestIsNotHeldUpForSharingAPartWithOneThatIs` and `BusyIdTest.requestsThatWaitTogetherInOneRouterGoInTheOrderInWhichTheyCame`. `BusyIdTest.aWriteThatIsOnlySlowIsAcknowledgedThoughAnotherOvertakesIt` is the `@KnownBug`.
+**Test.** `BusyIdTest.aWriteThatIsOnlySlowIsAcknowledgedThoughAnotherOvertakesIt` and `requestsThatWaitTogetherInOneRouterGoInTheOrderInWhichTheyCame`, and `SupersededWritesTest.fourWritesASecondToOneIdAreNotRefusedAfterAStall`.
+
+**Cost.** Such a reply repeats a `_version`.

@@ -18,4 +18,4 @@ Only after three tries does the 0.25 s decide. A delete by query had the same mi
 
 **Limit.** [What no router can see](k4-write-delayed-before-its-router.md) stays open.
 
-**Test.** `HeldUpWritesTest.aWriteThatWasGivenUpQuicklyUndoesNothingEither`, `HeldUpWritesTest.butNotOnceItIsHeldUp` and `UnloggedOutcomesTest.aDeleteByQueryThatWasGivenUpQuicklyKeepsTheWriteThatFollowed`.
+**Test.** `HeldUpWritesTest.aWriteThatWasGivenUpQuicklyUndoesNothingEither`, `HeldUpWritesTest.butItUndoesNoLaterWriteOfItsOwnFields` and `UnloggedOutcomesTest.aDeleteByQueryThatWasGivenUpQuicklyKeepsTheWriteThatFollowed`.

@@ -1,6 +1,6 @@
 # A write that a proxy holds back undoes a later one
 
-Status: open
+Status: no fix is possible
 Kind: lost data
 
 **Found by** a tester of the known bugs.
@@ -9,6 +9,8 @@ Kind: lost data
 
 **Cause.** A request is dated when it reaches a router's machine. This one has the bytes and the timing of a deliberate relisting, so no rule can refuse it and take that. External versions and `if_seq_no` put the order in the request, and are safe.
 
-A proxy can also hide a close. A write that is [held up](../held-up-writes.md) in the cluster then gives way to any request that came 10 ms later. One that is only slow looks like a race between two clients: it has 0.25 s unless it would undo a delete, and an update with retries is merged. A limit of 75 ms for edits was tried, and [refused ordinary races](retried-updates-get-429.md).
+No system can tell the two runs apart, so this is one of the [assumptions](../../docs/guarantees.md) of the promises, and has no test.
 
-**Test.** `HeldUpWritesTest.aWriteThatAProxyHeldBackDoesNotUndoADelete` and `norAnEdit`, which are expected to fail.
+**What was fixed.** A proxy can also hide a close. A write that was only slow could then undo an edit from under 0.25 s later, and an update with retries any later write. Both are now [superseded](../order-of-arrival.md).
+
+**Test.** Of that: `HeldUpWritesTest.butItUndoesNoLaterWriteOfItsOwnFields` and `norAnEdit`.

@@ -1,6 +1,6 @@
 # A very slow bulk gives way to a delete that came before it
 
-Status: open
+Status: fixed
 Kind: other
 
 **Found by** a tester of [the fix that adds up waits](many-short-waits-follow-a-delete-by-query.md).
@@ -9,8 +9,10 @@ Kind: other
 
 **Cause.** A request's date is uncertain by 2% of its age. After 12.5 s that exceeds the 0.25 s that is tolerated, and that fix made such a bulk subject to the check.
 
-**Fix.** None. The fix stays, since without it deleted listings come back. Requests through one router could be compared exactly, as writes by id are.
+**Fix.** A leader keeps a delete's date on its router's clock too, and tells its followers. Requests through that router are compared exactly, as writes by id are.
 
-**Test.** `HeldUpWritesTest.butNotToOneThatHadEndedBeforeItCame`, a `@KnownBug`.
+**Limit.** Through another router, a request that has waited for over 12 s, and 50 times as long as lay between the two, cannot be told from an earlier one.
 
-**Cost.** The client must send the bulk again.
+**Test.** `HeldUpWritesTest.butNotToOneThatHadEndedBeforeItCame`.
+
+**Cost.** None.

@@ -11,7 +11,7 @@ Kind: other promise
 
 **Fix.** [Routers tell the two apart](../held-up-writes.md), and writes that race are judged as on `2e4dda70`. The case now has no 429 in 66,000 updates. Nor have 16 such clients on one field, or 32 that write and delete one id.
 
-**Test.** `PendingActionTest.anUpdateIsMergedAfterLosingASlowRaceOverOtherFields`, and in `HeldUpWritesTest` `writesThatRaceMayComeInEitherOrder`, `anUpdateWithRetriesIsMergedHoweverLongItHasRaced` and `butNotOnceItIsHeldUp`.
+**Test.** `PendingActionTest.anUpdateIsMergedAfterLosingASlowRaceOverOtherFields`, and in `HeldUpWritesTest` `ofWritesThatRaceTheLaterStaysAndNeitherIsRefused` and `anUpdateIsMergedWithThoseOfOtherFieldsHoweverLongItHasRaced`. They test [the rule that has replaced this one](../order-of-arrival.md).
 
 **Cost.** At level 16, a byte for each part and each write. A router pings a leader that is slow to answer.
 Plain writes still give way after 0.25 s: twelve overlapping bulks on starved cores had 1.5% refused, and 0.7% in one run of `2e4dda70`.
