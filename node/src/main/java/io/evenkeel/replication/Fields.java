@@ -16,15 +16,16 @@ import java.util.stream.LongStream;
  *     the even number below
  * @param plain whether the listing gets the update's values whatever it had. Only such an update
  *     supersedes, or is superseded
+ * @param upserts whether a missing listing would be created with just those values
  */
-public record Fields(long[] paths, boolean plain) {
+public record Fields(long[] paths, boolean plain, boolean upserts) {
   private static final long VALUE = 1;
 
   /** Those of changes that are merged into a listing. */
   public static Fields of(JsonNode changes) {
     LongStream.Builder paths = LongStream.builder();
     addPaths(changes, 0, paths);
-    return new Fields(paths.build().sorted().toArray(), true);
+    return new Fields(paths.build().sorted().toArray(), true, false);
   }
 
   private static void addPaths(JsonNode object, long parent, LongStream.Builder paths) {
@@ -69,18 +70,22 @@ public record Fields(long[] paths, boolean plain) {
   }
 
   Fields at(BitSet places) {
-    return new Fields(places.stream().mapToLong(place -> paths[place]).toArray(), plain);
+    return new Fields(places.stream().mapToLong(place -> paths[place]).toArray(), plain, false);
   }
 
   /** All that any of these have. */
   public static Fields union(Collection<Fields> all) {
     return new Fields(
         all.stream().flatMapToLong(each -> Arrays.stream(each.paths)).sorted().distinct().toArray(),
-        false);
+        false, false);
   }
 
   public Fields notPlain() {
-    return new Fields(paths, false);
+    return new Fields(paths, false, upserts);
+  }
+
+  public Fields upserting() {
+    return new Fields(paths, plain, true);
   }
 
   /** Whether the order of the two updates can matter. Both may merge into one object. */

@@ -35,15 +35,21 @@ record Footprint(Stamps stamps, List<Step> steps) {
    *
    * @param fields null if it concerned the whole listing
    * @param plain whether what it left there owes nothing to what it found
+   * @param creates whether it is an update that found no listing
    */
-  record Step(@Nullable Fields fields, boolean plain, Asked asked, Commit commit) {
+  record Step(@Nullable Fields fields, boolean plain, boolean creates, Asked asked, Commit commit) {
     static Step of(WriteOp op, Asked asked, Commit commit) {
       // A write with no request has no place in the order of arrival.
-      return new Step(op.fields(), op.arrival() != null && isPlain(op), asked, commit);
+      return new Step(op.fields(), op.arrival() != null && isPlain(op), op.kind() == WriteOp.Kind.CREATE, asked, commit);
     }
 
     boolean isInTheWayOf(@Nullable Fields others) {
       return fields == null || others == null || fields.overlap(others);
+    }
+
+    /** Whether the write of those fields, had it come just before, would have set only them. */
+    boolean mayFollow(@Nullable Fields others) {
+      return plain && (!creates || others == null || others.upserts());
     }
 
     private boolean outdates(Step earlier) {
@@ -57,7 +63,7 @@ record Footprint(Stamps stamps, List<Step> steps) {
   static boolean isPlain(WriteOp op) {
     Fields fields = op.fields();
     return fields != null
-        ? fields.plain() && !op.onlyAsks()
+        ? fields.plain() && !op.onlyAsks() && (op.kind() != WriteOp.Kind.CREATE || fields.upserts())
         : op.kind() != WriteOp.Kind.CREATE && op.condition() instanceof Condition.None;
   }
 
@@ -65,7 +71,7 @@ record Footprint(Stamps stamps, List<Step> steps) {
   static Footprint of(@Nullable Stamps stamps) {
     return stamps == null
         ? new Footprint(Stamps.NONE, List.of())
-        : new Footprint(stamps, List.of(new Step(null, false, Asked.of(stamps), Commit.PAST)));
+        : new Footprint(stamps, List.of(new Step(null, false, false, Asked.of(stamps), Commit.PAST)));
   }
 
   Footprint after(Step step, Stamps stored) {
@@ -80,7 +86,7 @@ record Footprint(Stamps stamps, List<Step> steps) {
       List<Step> oldest = kept.subList(0, MOST_STEPS / 4);
       long by = oldest.stream().mapToLong(each -> each.asked.by()).max().orElseThrow();
       oldest.clear();
-      kept.addFirst(new Step(null, false, new Asked(by, 0, 0), Commit.PAST));
+      kept.addFirst(new Step(null, false, false, new Asked(by, 0, 0), Commit.PAST));
     }
     return new Footprint(stored, List.copyOf(kept));
   }

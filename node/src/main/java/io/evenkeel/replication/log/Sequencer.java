@@ -164,7 +164,7 @@ final class Sequencer {
     var id = new ListingId(part.indexId(), stored.id());
     Footprint footprint = leader.footprints.of(id, stored);
     Stamps touched = dates.touched(request, stored.stamps(), order.isLast(request, footprint));
-    var step = new Footprint.Step(request.fields(), plain, dates.asked(request), commit());
+    var step = new Footprint.Step(request.fields(), plain, false, dates.asked(request), commit());
     leader.footprints.put(id, footprint.after(step, touched));
     written.put(stored.id(), stored.withStamps(touched));
     edits.add(new Edit.Touch(part.indexId(), stored.hash(), stored.id(), touched));

@@ -40,10 +40,8 @@ final class PendingAction {
   private @Nullable SourceFilter shown;
   private boolean upserts;
 
-  /** Those that an update sets in a listing that exists, and in one that it creates. */
+  /** Those that an update sets. */
   private @Nullable Fields fields;
-
-  private @Nullable Fields upsertFields;
 
   /** Those that it leaves out, since later updates have set them. */
   private @Nullable Fields superseded;
@@ -108,9 +106,6 @@ final class PendingAction {
     shown = update.shown();
     action = action.under(update.condition());
     condition = action.condition();
-    Fields changed = Fields.of(update.changes());
-    fields = condition instanceof Condition.None ? changed : changed.notPlain();
-    upsertFields = update.changes().equals(update.upsert()) ? fields : changed.notPlain();
     if (upserts && condition instanceof Condition.IfSeqNo) {
       throw Invalid.request("compare and write operations can not be used with upsert");
     }
@@ -180,7 +175,9 @@ final class PendingAction {
     withUpdate(base == null ? 0 : base.length, changes -> baseOn(stored, changes));
   }
 
-  private void baseOn(ReadResult stored, Update changes) {
+  private void baseOn(ReadResult stored, Update whole) {
+    Update changes = superseded == null || base == null ? whole : whole.without(superseded);
+    fields = action.condition() instanceof Condition.None ? changes.fields() : changes.fields().notPlain();
     switch (stored) {
       case ReadResult.Unconfirmed _ -> throw ReadEndpoints.unconfirmed(action.id());
       case ReadResult.Found(Listing listing) -> change(changes, listing);
@@ -196,12 +193,7 @@ final class PendingAction {
     }
   }
 
-  private void change(Update whole, Listing listing) {
-    Update changes = whole;
-    if (superseded != null) {
-      changes = whole.without(superseded);
-      fields = Fields.of(changes.changes());
-    }
+  private void change(Update changes, Listing listing) {
     kind = WriteOp.Kind.INDEX;
     condition = new Condition.IfSeqNo(listing.seqNo(), listing.term());
     if (action.condition() instanceof Condition.IfSeqNo wanted && !wanted.equals(condition)) {
@@ -378,9 +370,8 @@ final class PendingAction {
     return newFields;
   }
 
-  /** Those that an update sets. */
   Fields fields() {
-    return Objects.requireNonNull(kind == WriteOp.Kind.CREATE ? upsertFields : fields);
+    return Objects.requireNonNull(fields);
   }
 
   WriteOp op(WriteOp.Arrival request) {

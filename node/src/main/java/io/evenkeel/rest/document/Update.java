@@ -76,9 +76,15 @@ record Update(
     return merge(listing, changes) || !detectsNoop ? toBytes(listing) : null;
   }
 
-  /** The same, but that it leaves those fields of a listing as they are. */
+  Fields fields() {
+    Fields fields = Fields.of(changes);
+    return changes.equals(upsert) ? fields.upserting() : fields;
+  }
+
+  /** The same for a listing that exists, but that it leaves those fields as they are. */
   Update without(Fields fields) {
-    return new Update(fields.removedFrom(changes), upsert, detectsNoop, shown, condition);
+    ObjectNode rest = fields.removedFrom(changes);
+    return new Update(rest, changes.equals(upsert) ? rest : upsert, detectsNoop, shown, condition);
   }
 
   byte @Nullable [] upsertSource() {

@@ -114,8 +114,7 @@ class PendingActionTest {
       PendingAction upsert =
           afterReading(
               "{\"doc\": {\"pay\": 2}, \"upsert\": {\"pay\": %d}}".formatted(same ? 2 : 0));
-      upsert.baseOn(ReadResult.ABSENT, true);
-      assertThat(upsert.fields().plain()).isEqualTo(same);
+      assertThat(upsert.fields().upserts()).isEqualTo(same);
     }
   }
 

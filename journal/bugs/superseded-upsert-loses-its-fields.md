@@ -1,0 +1,16 @@
+# A superseded upsert lost the fields that it would have created
+
+Status: fixed
+Kind: lost data
+
+**Found by** a tester of [the order of arrival](../order-of-arrival.md), before its release.
+
+**How it showed.** An update of `seen`, with an `upsert` that also had a title, lay in its router for 50 ms. A later `doc_as_upsert` of `seen` created the listing. The first got a noop, and there was no title. No order of the two gives that.
+
+**Cause.** The late update read the listing that the later one had made, and was judged by its `doc` alone. In its own place it would have found no listing.
+
+**Fix.** An update says whether it would create just its fields. Only then can it be put before one that created the listing.
+
+**Test.** `SupersededWritesTest.anUpsertSupersedesAnotherOnlyIfEachWouldCreateJustItsFields`.
+
+**Cost.** A 429 in that race.
