@@ -31,14 +31,27 @@ A stored date also no longer allows for drift, since the write that is judged al
 
 Three servers and two routers shared four cores. Eight clients raced for 6 s, once for each cell. Updates had 50 retries. Bulks had 500 of 1,000 ids. The cells are writes with a 429.
 
-@TABLE@
+| Race | `7b49efde` | First step | Now | Superseded now |
+|---|---|---|---|---|
+| Indexes of one id | 0 of 1,738 | 0 of 1,434 | 0 of 1,603 | 1% |
+| Indexes and deletes | 3 of 2,545 | 0 of 2,229 | 0 of 2,556 | 0.1% |
+| Indexes and updates | 0 of 2,826 | 0 of 2,011 | 0 of 1,876 | 0.5% |
+| Updates, each of its own field | 0 of 638 | 0 of 439 | 0 of 466 | 0 |
+| Updates of one field | 0 of 755 | 0 of 861 | 0 of 922 | 40% |
+| The same, with two values | 2 of 423 | 53 of 494 | 0 of 1,731 | 16% |
+| Updates of an own field and a shared one | 0 of 784 | 337 of 834 | 0 of 600 | 0 |
+| Bulks of indexes | 344 of 85,000 | 0 of 68,500 | 0 of 77,000 | 13% |
+| Bulks of updates of an own field and a shared one | 0 of 47,500 | 9,603 of 37,500 | 0 of 31,500 | 0 |
+
+Other work shared the machine, so the totals say nothing of speed.
 
 The first step judged an update as a whole. That refused ordinary races, which two further steps ended:
 
 - **The rest of an update.** Updates that share only a timestamp are neither apart nor replaced. The leader now names the fields that later updates have set, and the router makes the update again without them. The listing ends as if they had come in order.
 - **A confirmed noop.** A noop used to settle its id and read again, so it could still fail after the leader had seen it, and could not supersede. It is now a write that stores only stamps. One that loses more races than it has retries goes the old way, since a noop never gets a 409.
 
-@STALLS@
+Four indexes a second went to one id through two routers, evenly or at random, while a router or one of the three servers was paused for 0.4, 1.2 or 3 s.
+With the first step, 2 of 48 pauses had 429s. One was a stalled follower's, which the time of the commit has ended. The other was not traced, and may have met a change of leader.
 
 ## What is left
 

@@ -77,7 +77,8 @@ public record Fields(long[] paths, boolean plain, boolean upserts) {
   public static Fields union(Collection<Fields> all) {
     return new Fields(
         all.stream().flatMapToLong(each -> Arrays.stream(each.paths)).sorted().distinct().toArray(),
-        false, false);
+        false,
+        false);
   }
 
   public Fields notPlain() {

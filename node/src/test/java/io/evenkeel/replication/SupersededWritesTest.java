@@ -169,15 +169,20 @@ class SupersededWritesTest {
   /** Had it been in time, it would have created the listing, with all of its own upsert. */
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true"})
-  void anUpsertSupersedesAnotherOnlyIfEachWouldCreateJustItsFields(boolean slowDoes, boolean laterDoes) {
+  void anUpsertSupersedesAnotherOnlyIfEachWouldCreateJustItsFields(
+      boolean slowDoes, boolean laterDoes) {
     rig.delete("a", Condition.NONE);
     rig.run(0.1);
     Arrival slow = cameJustNow();
     Fields seen = Rig.fields("{'seen': 1}");
-    written(other(create("later").arrived(now(rig.otherRouter).setting(laterDoes ? seen.upserting() : seen))));
+    written(
+        other(
+            create("later")
+                .arrived(now(rig.otherRouter).setting(laterDoes ? seen.upserting() : seen))));
     WriteOp update = rig.update("a", "slow", "{}", slow);
 
-    WriteResult result = rig.write(update.arrived(slow.setting(slowDoes ? seen.upserting() : seen)));
+    WriteResult result =
+        rig.write(update.arrived(slow.setting(slowDoes ? seen.upserting() : seen)));
 
     assertThat(status(result)).isEqualTo(slowDoes && laterDoes ? 200 : 429);
     assertThat(rig.get("a")).isEqualTo("later");

@@ -70,7 +70,10 @@ record ArrivalOrder(Dates dates, LaterDeletes deletes) {
 
   private List<Step> laterPlainSteps(Arrival request, Footprint footprint) {
     return footprint.steps().stream()
-        .filter(step -> step.mayFollow(request.fields()) && dates.mayGoBefore(request, step.asked(), step.commit().at))
+        .filter(
+            step ->
+                step.mayFollow(request.fields())
+                    && dates.mayGoBefore(request, step.asked(), step.commit().at))
         .toList();
   }
 

@@ -40,7 +40,12 @@ record Footprint(Stamps stamps, List<Step> steps) {
   record Step(@Nullable Fields fields, boolean plain, boolean creates, Asked asked, Commit commit) {
     static Step of(WriteOp op, Asked asked, Commit commit) {
       // A write with no request has no place in the order of arrival.
-      return new Step(op.fields(), op.arrival() != null && isPlain(op), op.kind() == WriteOp.Kind.CREATE, asked, commit);
+      return new Step(
+          op.fields(),
+          op.arrival() != null && isPlain(op),
+          op.kind() == WriteOp.Kind.CREATE,
+          asked,
+          commit);
     }
 
     boolean isInTheWayOf(@Nullable Fields others) {
@@ -71,7 +76,8 @@ record Footprint(Stamps stamps, List<Step> steps) {
   static Footprint of(@Nullable Stamps stamps) {
     return stamps == null
         ? new Footprint(Stamps.NONE, List.of())
-        : new Footprint(stamps, List.of(new Step(null, false, false, Asked.of(stamps), Commit.PAST)));
+        : new Footprint(
+            stamps, List.of(new Step(null, false, false, Asked.of(stamps), Commit.PAST)));
   }
 
   Footprint after(Step step, Stamps stored) {

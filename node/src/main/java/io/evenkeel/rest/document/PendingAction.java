@@ -177,7 +177,10 @@ final class PendingAction {
 
   private void baseOn(ReadResult stored, Update whole) {
     Update changes = superseded == null || base == null ? whole : whole.without(superseded);
-    fields = action.condition() instanceof Condition.None ? changes.fields() : changes.fields().notPlain();
+    fields =
+        action.condition() instanceof Condition.None
+            ? changes.fields()
+            : changes.fields().notPlain();
     switch (stored) {
       case ReadResult.Unconfirmed _ -> throw ReadEndpoints.unconfirmed(action.id());
       case ReadResult.Found(Listing listing) -> change(changes, listing);
