@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +52,10 @@ public record Branching(SnapshotParts parts, Archive archive) {
       if (known.isEmpty()) {
         continue;
       }
-      if (isRecent(branch.beganMillis()) && goesOn(branches.before(branch.number(), map))) {
+      if (dropsRoundsOfCopy(branch)) {
+        return join();
+      }
+      if (isRecent(branch.beganMillis()) && ranOn(branches.before(branch.number(), map))) {
         LOG.warn("A copy of this cluster has begun a branch in its repository, which is set aside");
         newest.forEach(each -> each.setAside(archive.blobs()));
         return join();
@@ -121,13 +125,35 @@ public record Branching(SnapshotParts parts, Archive archive) {
     return parts.time().millis() - millis < SILENCE.toMillis();
   }
 
-  private boolean goesOn(List<Branch> labels) {
-    return !labels.isEmpty() && labels.stream().allMatch(this::goesOn);
+  /** Whether the cluster has been running ever since the branch's last file. */
+  private boolean ranOn(List<Branch> labels) {
+    return !labels.isEmpty()
+        && labels.stream()
+            .allMatch(each -> parts.witnesses().livedMillis(each) >= lastMillisOf(each));
   }
 
-  /** Whether the witnesses know every file that the branch has by now. */
-  boolean goesOn(Branch branch) {
-    return parts.witnesses().know(branch, lastMillisOf(branch));
+  /**
+   * A copy that starts between two rounds knows the newest file too, and goes on in the branch. Its
+   * rounds are those after the last of this cluster's, if this one has run on and every group of
+   * the other has restarted. Returns whether there were any.
+   */
+  private boolean dropsRoundsOfCopy(Branch branch) {
+    long livedMillis = parts.witnesses().livedMillis(branch);
+    if (fileTimes(branch).noneMatch(millis -> millis == livedMillis)) {
+      return false;
+    }
+    var log = new Log(archive.blobs());
+    List<String> later =
+        roundsOf(branch).filter(round -> Log.millisOf(round) > livedMillis).toList();
+    if (later.isEmpty()
+        || !isRecent(Log.millisOf(later.getFirst()))
+        || !log.read(later.getFirst()).followsRestart()) {
+      return false;
+    }
+    LOG.warn(
+        "A copy of this cluster has added {} rounds to its log, which are dropped", later.size());
+    later.reversed().forEach(archive.blobs()::delete);
+    return true;
   }
 
   private void refuseIfOwn(Branch rival) {
@@ -142,18 +168,25 @@ public record Branching(SnapshotParts parts, Archive archive) {
 
   /** The time of a branch's newest file. */
   long lastMillisOf(Branch branch) {
+    return fileTimes(branch).reduce(branch.beganMillis(), Math::max);
+  }
+
+  private LongStream fileTimes(Branch branch) {
     List<SnapshotId> snapshots =
         archive.idsWithScratch().stream().filter(id -> branch.labels(id.uuid())).toList();
     return LongStream.concat(
-            archive.read(snapshots).stream().mapToLong(Branching::announcedFor),
-            new Log(archive.blobs())
-                .rounds().stream()
-                    .filter(round -> branch.labels(Log.uuidOf(round)))
-                    .mapToLong(Log::millisOf))
-        .reduce(branch.beganMillis(), Math::max);
+        archive.read(snapshots).stream()
+            .mapToLong(Branching::announcedFor)
+            .filter(millis -> millis > 0),
+        roundsOf(branch).mapToLong(Log::millisOf));
   }
 
-  private static long announcedFor(Archive.Snapshot snapshot) {
+  private Stream<String> roundsOf(Branch branch) {
+    return new Log(archive.blobs())
+        .rounds().stream().filter(round -> branch.labels(Log.uuidOf(round)));
+  }
+
+  static long announcedFor(Archive.Snapshot snapshot) {
     Archive.End end = snapshot.end();
     return end == null || end.manifest() == null ? 0 : end.millis();
   }

@@ -26,9 +26,6 @@ final class LogTarget {
     private static final long serialVersionUID = 1;
   }
 
-  /** Two copies of a cluster that start together from the same disks both join its branch. */
-  private static final int ROUNDS_WATCHED = 3;
-
   private final SnapshotParts parts;
   private final Turn turn;
 
@@ -40,8 +37,6 @@ final class LogTarget {
 
   /** The file of the round that the next one goes on from. */
   private @Nullable String lastRound;
-
-  private int rounds;
 
   private Set<String> recordFiles = Set.of();
   private @Nullable Branches listedBranches;
@@ -96,6 +91,11 @@ final class LogTarget {
             .filter(
                 each -> each.problem() == null && branches.numberOf(each.id()) == branch.number())
             .toList();
+    announcedMillis =
+        own.stream()
+            .filter(each -> branch.labels(each.id().uuid()))
+            .mapToLong(Branching::announcedFor)
+            .reduce(announcedMillis, Math::max);
     recordFiles = files;
     listedBranches = branches;
     listedAtLevel = map.featureLevel();
@@ -121,19 +121,26 @@ final class LogTarget {
    * the global state.
    */
   void append(Archive archive, List<Log.Round> pieces, List<Revision> global, long firstMillis) {
-    if ((lastRound != null && archive.blobs().read(lastRound, 0, 1) == null)
-        || !parts.witnesses().know(branch, announcedMillis)
-        || (rounds++ < ROUNDS_WATCHED && !new Branching(parts, archive).goesOn(branch))) {
+    if (!parts.witnesses().know(branch, announcedMillis)
+        || hasLostBranch(archive)
+        || (lastRound != null && archive.blobs().read(lastRound, 0, 1) == null)) {
       throw new Outdated();
     }
     long lastMillis = firstMillis + pieces.size() - 1;
     parts.witnesses().announce(branch, lastMillis);
     announcedMillis = lastMillis;
+    branch.storeHead(archive.blobs(), lastMillis);
     store(archive, wantedOf(global), firstMillis);
     for (int i = 0; i < pieces.size(); i++) {
       turn.require();
       lastRound = new Log(archive.blobs()).append(branch, firstMillis + i, pieces.get(i));
     }
+  }
+
+  /** Looks closer if someone else has begun a round since this one's last. */
+  private boolean hasLostBranch(Archive archive) {
+    return branch.headMillis(archive.blobs()) > announcedMillis
+        && !new Branching(parts, archive).join().equals(branch);
   }
 
   /** Stores whatever is new in the global state, at a time when no index has a round. */

@@ -2,6 +2,7 @@ package io.evenkeel.backup;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.NotedFiles;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
@@ -17,6 +18,7 @@ import io.evenkeel.snapshot.work.Witness.Testimony;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -27,8 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The servers and the coordinators, who note the time of each file of a {@link Branch} before it is
- * written. So one who knows a branch's newest file proves that the cluster has its history. Every
- * method blocks, and throws a 503 if too few answer.
+ * written. The coordinators prove that the cluster has a branch's history if they know its newest
+ * file. A server proves it only for its own groups, since it stores no other's epochs. Every method
+ * blocks, and throws a 503 if too few answer.
  */
 record Witnesses(RouterMap coordination, Calls calls) {
   private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
@@ -38,7 +41,7 @@ record Witnesses(RouterMap coordination, Calls calls) {
   /** After this a file goes ahead on the servers' notes alone, and the coordinators take none. */
   private static final Duration COORDINATORS_PATIENCE = Duration.ofSeconds(2);
 
-  /** Any one of them is enough later on, and one more would wait for a silent server of three. */
+  /** The rest note it a moment later. One more would wait for a silent server of three. */
   private static final int SERVERS_AWAITED = 2;
 
   /** Has them note a file of that time. Call it before the file is written. */
@@ -67,15 +70,18 @@ record Witnesses(RouterMap coordination, Calls calls) {
     return wentBackTo(branch, fileMillis).isEmpty();
   }
 
-  /** If none knows the branch's file of that time, gives the newest that some server knows. */
+  /** If they lack the branch's file of that time, gives the newest that every group knows. */
   OptionalLong wentBackTo(Branch branch, long fileMillis) {
     if (branch.equals(Branch.UNLABELLED)) {
       return OptionalLong.empty();
     }
     ClusterMap map = coordination.map();
     Map<Integer, Testimony> heard =
-        ask(map, new Witness.AskNewestFile(branch.label()), some -> newest(some) >= fileMillis);
-    if (newest(heard) >= fileMillis) {
+        ask(
+            map,
+            new Witness.AskNewestFile(branch.label()),
+            some -> newest(some, map) >= fileMillis);
+    if (newest(heard, map) >= fileMillis) {
       return OptionalLong.empty();
     }
     // While a group is down, the coordinators may be about to hear that its disks went back.
@@ -85,7 +91,7 @@ record Witnesses(RouterMap coordination, Calls calls) {
     }
     return map.featureLevel() >= NotedFiles.LEVEL && coordinatorsKnow(branch, fileMillis)
         ? OptionalLong.empty()
-        : OptionalLong.of(newest(heard));
+        : OptionalLong.of(newest(heard, map));
   }
 
   private boolean coordinatorsKnow(Branch branch, long fileMillis) {
@@ -102,8 +108,27 @@ record Witnesses(RouterMap coordination, Calls calls) {
     return refusal.isEmpty();
   }
 
-  private static long newest(Map<Integer, Testimony> heard) {
-    return heard.values().stream().mapToLong(Testimony::millis).max().orElse(0);
+  private static long newest(Map<Integer, Testimony> heard, ClusterMap map) {
+    return map.groups().stream().mapToLong(group -> newest(heard, group)).min().orElse(0);
+  }
+
+  private static long newest(Map<Integer, Testimony> heard, Group group) {
+    return group.inSyncServers().stream()
+        .map(heard::get)
+        .filter(Objects::nonNull)
+        .mapToLong(Testimony::millis)
+        .max()
+        .orElse(0);
+  }
+
+  /** The time of the newest file that a server has noted and has run ever since, or 0. */
+  long livedMillis(Branch branch) {
+    return ask(coordination.map(), new Witness.AskNewestFile(branch.label()), _ -> false)
+        .values()
+        .stream()
+        .mapToLong(Testimony::livedMillis)
+        .max()
+        .orElse(0);
   }
 
   /** Asks every running server, and gives the answers by server as soon as they are enough. */

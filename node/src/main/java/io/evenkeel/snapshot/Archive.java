@@ -199,8 +199,11 @@ public record Archive(Blobs blobs) {
         Size.of(manifest.layers().filter(layer -> layer.name().startsWith(id.folder())).toList()));
   }
 
+  /** A failure replaces no end, since a copy of the cluster may have the same job. */
   public void finish(SnapshotId id, End end) {
-    END.write(blobs, id.endFile(), end);
+    if (end.manifest() != null || blobs.read(id.endFile(), 0, 1) == null) {
+      END.write(blobs, id.endFile(), end);
+    }
   }
 
   /** Throws {@link Damage} unless the snapshot exists and has succeeded. */

@@ -4,6 +4,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.snapshot.blob.Blobs;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Optional;
@@ -84,6 +85,22 @@ public record Branch(
             keptMillis,
             givenUpMillis),
         new byte[0]);
+  }
+
+  /** The time of the round that was last begun, or 0. It spares a listing of the whole log. */
+  public long headMillis(Blobs blobs) {
+    byte[] head = blobs.read(headFile());
+    return head == null || head.length != Long.BYTES ? 0 : ByteBuffer.wrap(head).getLong();
+  }
+
+  public void storeHead(Blobs blobs, long millis) {
+    if (!equals(UNLABELLED)) {
+      blobs.write(headFile(), ByteBuffer.allocate(Long.BYTES).putLong(millis).array());
+    }
+  }
+
+  private String headFile() {
+    return FOLDER + label + ".head";
   }
 
   /** Marks it as a {@linkplain Branches#rivals rival}. */

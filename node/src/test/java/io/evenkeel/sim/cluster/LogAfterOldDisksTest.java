@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.sim.SimDisk;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.Mark;
+import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.store.MemoryDisk;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -476,6 +479,111 @@ class LogAfterOldDisksTest {
           run.pass(300);
           assertThat(ids(run, run.add(4))).containsExactly(1, 3, 4);
         });
+  }
+
+  @Test
+  void aRoundThatACopyAddsToTheBranchHidesNoLaterWrite() {
+    play(
+        run -> {
+          run.begin("1m");
+          run.pass(60);
+          run.add(2);
+          var log = new Log(run.blobs());
+          Branch own = Branches.in(run.blobs()).all().getFirst();
+          long now = run.add(3);
+          Log.Part last = log.read(log.rounds().getLast()).parts().getFirst();
+          own.storeHead(run.blobs(), now);
+          log.append(own, now, new Log.Round(List.of(afterRestart(last, now))));
+          run.pass(65);
+
+          assertThat(ids(run, "latest")).containsExactly(1, 2, 3);
+          assertThat(ids(run, now)).containsExactly(1, 2, 3);
+          assertThat(Branches.in(run.blobs()).all()).containsExactly(own);
+        });
+  }
+
+  /** What an idle copy of the cluster ships first. */
+  private static Log.Part afterRestart(Log.Part last, long millis) {
+    return new Log.Part(
+        last.index(),
+        last.definition(),
+        last.stretches().stream()
+            .map(
+                each -> {
+                  var to = new Mark(each.to().epoch() + 2, each.to().nextSeqNo());
+                  return new Stretch(each.range(), each.to(), to, millis, 0, "", List.of());
+                })
+            .toList());
+  }
+
+  @Test
+  void aQuickReturnToTheNewestDisksKeepsTheHistoryBetween() {
+    play(
+        run -> {
+          run.begin("1s");
+          var images = new ArrayList<Runnable>();
+          whileStopped(run, () -> images.add(imagesOf(run)));
+          run.add(2);
+          run.pass(15);
+          whileStopped(
+              run,
+              () -> {
+                images.add(imagesOf(run));
+                images.getFirst().run();
+              });
+          run.pass(15);
+          long between = run.add(3);
+          run.pass(3);
+          whileStopped(run, images.getLast());
+          run.pass(15);
+          run.add(4);
+
+          assertThat(ids(run, between)).containsExactly(1, 3);
+          assertThat(ids(run, "latest")).containsExactly(1, 2, 4);
+        });
+  }
+
+  @Test
+  void aServerThatKeptItsDiskVouchesOnlyForItsOwnGroups() {
+    new BackupScript(
+            _ -> new SimCluster.Shape(3, 6, 1, 2, 3, 2),
+            run -> {
+              run.begin("1s");
+              Runnable images = imagesOf(run);
+              SimCluster cluster = run.cluster;
+              ServerProcess kept = cluster.servers.getFirst();
+              int keptId = kept.entryIn(cluster.map()).id();
+              Group apart =
+                  cluster.map().groups().stream()
+                      .filter(group -> !group.involves(keptId))
+                      .findFirst()
+                      .orElseThrow();
+              ServerProcess restarted =
+                  cluster.servers.stream()
+                      .filter(each -> apart.involves(each.entryIn(cluster.map()).id()))
+                      .findFirst()
+                      .orElseThrow();
+              for (int i = 0; i < 3; i++) {
+                restarted.kill();
+                run.pass(5);
+                restarted.start();
+                run.pass(10);
+              }
+              whileStopped(
+                  run,
+                  () -> {
+                    MemoryDisk newest = kept.disk;
+                    images.run();
+                    kept.disk = newest;
+                  });
+              run.pass(15);
+              IntStream.rangeClosed(2, 9).forEach(run::add);
+              run.pass(3);
+
+              assertThat(ids(run, "latest"))
+                  .isEqualTo(IntStream.rangeClosed(1, 9).boxed().toList());
+            })
+        .run();
   }
 
   @Test
