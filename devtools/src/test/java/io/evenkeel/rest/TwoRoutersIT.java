@@ -190,6 +190,27 @@ class TwoRoutersIT {
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
   }
 
+  @Test
+  @Order(1)
+  void aStreamedBulksLineIsNotSupersededByAWriteThatItsClientHadSeen() throws IOException {
+    cluster.deleteIndex();
+    cluster.send("PUT", "/jobs/_doc/1", "{}").orThrow();
+    String line = "{\"index\": {\"_id\": \"1\"}}\n{}\n";
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort())) {
+      var reply = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      String head =
+          "POST /jobs/_bulk HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
+              .formatted(line.length());
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      assertThat(reply.readLine()).contains("100 Continue");
+      Wait.sleep(Duration.ofMillis(200));
+      cluster.send("DELETE", "/jobs/_doc/1", "").orThrow();
+      socket.getOutputStream().write(line.getBytes(UTF_8));
+
+      assertThat(reply.readAllAsString()).contains("\"status\":429", "a later request");
+    }
+  }
+
   @ParameterizedTest
   @Order(1)
   @CsvSource({
@@ -255,7 +276,7 @@ class TwoRoutersIT {
       }
 
       assertThat(new String(held.getInputStream().readAllBytes(), UTF_8))
-          .contains("\"_id\":\"1\",\"_version\":2,\"result\":\"noop\"");
+          .contains("a later request");
     }
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
   }

@@ -140,6 +140,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (message instanceof HttpContent content) {
       exchange.read(content.content(), content instanceof LastHttpContent);
       if (content instanceof LastHttpContent) {
+        exchange.bodyCame(reads::arrived);
         endBody();
       }
     }

@@ -49,8 +49,9 @@ final class DatedReads implements RecvByteBufAllocator {
   }
 
   /**
-   * That of a request whose head is read now. A date that is too early could get its write
-   * superseded by one that its client had seen, so it allows for bytes that came during the round.
+   * That of a request whose head, or last byte, is read now. A date that is too early could get its
+   * write superseded by one that its client had seen, so it allows for bytes that came during the
+   * round.
    */
   Arrived arrived() {
     long doubtNanos = 0;

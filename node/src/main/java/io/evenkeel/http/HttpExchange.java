@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +65,7 @@ final class HttpExchange {
   private final ByteBufAllocator allocator;
   private final boolean wantsBody;
   private final boolean oldProtocol;
-  private final Arrived arrived;
+  private Arrived arrived;
   private Phase phase = Phase.READING;
   private boolean keepAlive;
   private String routeName = "none";
@@ -131,6 +132,13 @@ final class HttpExchange {
       phase = last ? Phase.READY : Phase.READING;
     } catch (ApiException e) {
       refuse(e);
+    }
+  }
+
+  /** Takes the date of the bytes that ended its body. */
+  void bodyCame(Supplier<Arrived> end) {
+    if (accepted != null && accepted.route().isStreamed()) {
+      arrived = arrived.lastingUntil(end.get());
     }
   }
 

@@ -33,6 +33,7 @@ public final class Route {
   private final Role role;
   private Handler handler;
   private boolean dated;
+  private boolean streamed;
   private final List<Path> paths = new ArrayList<>();
   private final Set<String> params = new HashSet<>(COMMON_PARAMS);
   private int maxBodyBytes;
@@ -119,6 +120,16 @@ public final class Route {
   public Route dated() {
     dated = true;
     return this;
+  }
+
+  /** Says that its body lists writes, which a client may go on making while it sends them. */
+  public Route streamed() {
+    streamed = true;
+    return this;
+  }
+
+  boolean isStreamed() {
+    return streamed;
   }
 
   /** If it changes anything and is not {@link #dated}, ends the permit of a stale request. */

@@ -88,12 +88,12 @@ record Dates(
    */
   boolean mayGoBefore(Arrival request, Asked other, long committedAt) {
     boolean sameRouter = other.router() == router();
-    long came = request.latestNanos();
+    long came = request.nanos();
     long lead =
         (sameRouter ? other.routerNanos() - came : other.likely() - ifSent(sentAbout, came))
             - other.heldNanos();
-    return (sameRouter && lead > ARRIVAL_TICK)
-        || (lead > 0 && latest(came) + ARRIVAL_TICK < committedAt);
+    return (sameRouter && lead - request.doubtNanos() > ARRIVAL_TICK)
+        || (lead > 0 && latest(request.latestNanos()) + ARRIVAL_TICK < committedAt);
   }
 
   /** Any request that this one must give way to came after this time. */

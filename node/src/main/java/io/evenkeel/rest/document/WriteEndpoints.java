@@ -66,11 +66,13 @@ public final class WriteEndpoints {
         route("bulk", this::bulk)
             .on("PUT POST", "/_bulk", "/{index}/_bulk")
             .params(SourceFilter.PARAMETERS)
+            .streamed()
             .body(Limits.BULK_BYTES),
         // Only for the admin, since it passes over the mapping's rules.
         Route.blocking("restore", Role.ADMIN, this::restore)
             .dated()
             .on("POST", "/{index}/_restore")
+            .streamed()
             .body(Limits.BULK_BYTES));
   }
 
