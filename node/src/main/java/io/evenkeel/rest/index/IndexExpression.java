@@ -79,13 +79,6 @@ public record IndexExpression(
         parts, ignoreUnavailable, allowNone, expands, false, unrestored, unreadable);
   }
 
-  /** Those of its names and patterns that an index which is yet to be created could have. */
-  public List<String> openIn(Catalog catalog) {
-    return parts.stream()
-        .filter(part -> !part.startsWith("-") && catalog.resolve(part).isEmpty())
-        .toList();
-  }
-
   /** For requests that read no listing. */
   public IndexExpression withUnrestored() {
     return new IndexExpression(

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds, creates and changes the cluster's indexes. */
@@ -215,6 +216,20 @@ public final class Indexes {
       }
     }
     return false;
+  }
+
+  /** The names and patterns of the indexes that it would select once a write had created them. */
+  public List<String> yetToBeCreated(IndexExpression expression) {
+    Catalog catalog = catalog();
+    List<String> names =
+        expression.parts().stream()
+            .filter(part -> !part.startsWith("-") && catalog.index(part) == null)
+            .toList();
+    return Stream.concat(
+            names.stream().filter(name -> catalog.resolve(name).isEmpty()),
+            templates.patternsWithAlias(names))
+        .distinct()
+        .toList();
   }
 
   /** Throws a 429 if a later request has asked to delete an index of that name. Blocks. */

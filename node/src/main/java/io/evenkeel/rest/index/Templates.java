@@ -60,6 +60,32 @@ public final class Templates {
     return layers.size() == 1 ? request : request.deepCopy().setAll(merged(index, layers));
   }
 
+  /** The patterns of the new indexes that could get an alias of one of those names or patterns. */
+  Stream<String> patternsWithAlias(List<String> names) {
+    Map<String, ObjectNode> known = components.known();
+    return Stream.concat(composable.known().values().stream(), legacy.known().values().stream())
+        .filter(
+            template ->
+                Stream.concat(
+                        Stream.of(template, template.path("template")),
+                        template
+                            .path(COMPONENTS)
+                            .valueStream()
+                            .flatMap(name -> Stream.ofNullable(known.get(name.asText())))
+                            .map(component -> component.path("template")))
+                    .anyMatch(layer -> mayGiveAlias(layer, names)))
+        .flatMap(Templates::patterns)
+        .map(Glob::pattern);
+  }
+
+  private static boolean mayGiveAlias(JsonNode layer, List<String> names) {
+    return layer
+        .path("aliases")
+        .propertyStream()
+        .map(alias -> new Glob(alias.getKey().replace("{index}", "*")))
+        .anyMatch(alias -> names.stream().map(Glob::new).anyMatch(alias::overlaps));
+  }
+
   private static List<ObjectNode> fitting(NamedBodies templates, String index, String rank) {
     return templates.known().values().stream()
         .filter(template -> patterns(template).anyMatch(glob -> glob.matches(index)))

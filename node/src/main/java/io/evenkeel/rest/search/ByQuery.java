@@ -158,7 +158,7 @@ public final class ByQuery implements TaskWork {
    * groups' replies bring any index that was made meanwhile.
    */
   private void stopEarlierFirstWrites(Permit permit) {
-    List<String> names = request.indexes().openIn(indexes.catalog());
+    List<String> names = indexes.yetToBeCreated(request.indexes());
     if (indexes.groupsNoteMissingIndexes() && !names.isEmpty()) {
       DeleteQuery query = DeleteQuery.ofNames(names);
       refresher.documents().settleAll(NoIndex.INDEX_ID, arrival, query, permit).join();

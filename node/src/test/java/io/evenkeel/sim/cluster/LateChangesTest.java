@@ -125,6 +125,19 @@ class LateChangesTest {
   }
 
   @Test
+  void norOneThroughAnAliasThatItsIndexWouldGet() {
+    play(
+        () -> {
+          run.ok("PUT", "/_component_template/k", "{'template': {'aliases': {'live': {}}}}");
+          run.ok("PUT", "/_index_template/t", "{'index_patterns': ['c*'], 'composed_of': ['k']}");
+
+          made(Holdup.UNREAD, "PUT /d/_doc/1 {}", "POST /live" + WIPE);
+          assertThat(race(Holdup.UNREAD, "PUT /c/_doc/1 {}", "POST /live" + WIPE).status())
+              .isEqualTo(429);
+        });
+  }
+
+  @Test
   void butGoesOnAfterDeletesUnderOtherNames() {
     play(() -> made(Holdup.UNREAD, "PUT /c/_doc/1 {}", "POST /d,e*" + WIPE, "DELETE /*-old"));
   }
