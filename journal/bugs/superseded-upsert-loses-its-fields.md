@@ -11,6 +11,8 @@ Kind: lost data
 
 **Fix.** An update says whether it would create just its fields. Only then can it be put before one that created the listing.
 
-**Test.** `SupersededWritesTest.anUpsertSupersedesAnotherOnlyIfEachWouldCreateJustItsFields`.
+**The same mistake elsewhere.** A late update with no upsert overwrote a field from a later one's `upsert`. In its own place it would have got a 404, and it now gets a 429.
+
+**Test.** `SupersededWritesTest.anUpdateThatALaterUpsertHasPassedIsJudgedByItsOwnUpsert`.
 
 **Cost.** A 429 in that race.

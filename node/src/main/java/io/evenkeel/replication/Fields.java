@@ -16,16 +16,23 @@ import java.util.stream.LongStream;
  *     the even number below
  * @param plain whether the listing gets the update's values whatever it had. Only such an update
  *     supersedes, or is superseded
- * @param upserts whether a missing listing would be created with just those values
  */
-public record Fields(long[] paths, boolean plain, boolean upserts) {
+public record Fields(long[] paths, boolean plain, Upsert upsert) {
+  /** What the update would create if there were no listing. */
+  public enum Upsert {
+    NOTHING,
+    /** Just those fields, with the same values. */
+    THE_SAME,
+    ANOTHER
+  }
+
   private static final long VALUE = 1;
 
   /** Those of changes that are merged into a listing. */
   public static Fields of(JsonNode changes) {
     LongStream.Builder paths = LongStream.builder();
     addPaths(changes, 0, paths);
-    return new Fields(paths.build().sorted().toArray(), true, false);
+    return new Fields(paths.build().sorted().toArray(), true, Upsert.NOTHING);
   }
 
   private static void addPaths(JsonNode object, long parent, LongStream.Builder paths) {
@@ -70,23 +77,22 @@ public record Fields(long[] paths, boolean plain, boolean upserts) {
   }
 
   Fields at(BitSet places) {
-    return new Fields(places.stream().mapToLong(place -> paths[place]).toArray(), plain, false);
+    return new Fields(places.stream().mapToLong(place -> paths[place]).toArray(), plain, Upsert.NOTHING);
   }
 
   /** All that any of these have. */
   public static Fields union(Collection<Fields> all) {
     return new Fields(
         all.stream().flatMapToLong(each -> Arrays.stream(each.paths)).sorted().distinct().toArray(),
-        false,
-        false);
+        false, Upsert.NOTHING);
   }
 
   public Fields notPlain() {
-    return new Fields(paths, false, upserts);
+    return new Fields(paths, false, upsert);
   }
 
-  public Fields upserting() {
-    return new Fields(paths, plain, true);
+  public Fields upserting(Upsert created) {
+    return new Fields(paths, plain, created);
   }
 
   /** Whether the order of the two updates can matter. Both may merge into one object. */

@@ -6,6 +6,7 @@ import static io.evenkeel.replication.Rig.written;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.replication.Fields.Upsert;
 import io.evenkeel.replication.WriteOp.Arrival;
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Permit;
@@ -124,11 +125,7 @@ class SupersededWritesTest {
       written(other(rig.update("a", "later", later, now(rig.otherRouter))));
     }
 
-    WriteResult result = rig.write(rig.update("a", "merged", changes, slow));
-
-    assertThat(result instanceof WriteResult.Written done ? done.effect() : result)
-        .isEqualTo(fate.equals("LATE") ? WriteErrors.LATE : WriteResult.Effect.valueOf(fate));
-    assertThat(rig.get("a")).isEqualTo(fate.equals("UPDATED") ? "merged" : "later");
+    assertFate(rig.write(rig.update("a", "merged", changes, slow)), fate);
   }
 
   @ParameterizedTest
@@ -166,26 +163,40 @@ class SupersededWritesTest {
     superseded(rig.write(rig.op("a", "slow").arrived(slow)));
   }
 
-  /** Had it been in time, it would have created the listing, with all of its own upsert. */
+  /** Had it been in time, it would have found no listing. */
   @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true"})
-  void anUpsertSupersedesAnotherOnlyIfEachWouldCreateJustItsFields(
-      boolean slowDoes, boolean laterDoes) {
+  @CsvSource({
+    "seen, THE_SAME, THE_SAME, NOOP",
+    "seen, THE_SAME, ANOTHER, LATE",
+    "seen, ANOTHER, THE_SAME, LATE",
+    "seen, NOTHING, THE_SAME, LATE",
+    "other, ANOTHER, ANOTHER, UPDATED",
+    "other, NOTHING, ANOTHER, LATE"
+  })
+  void anUpdateThatALaterUpsertHasPassedIsJudgedByItsOwnUpsert(String field, Upsert own, Upsert later, String fate) {
     rig.delete("a", Condition.NONE);
     rig.run(0.1);
     Arrival slow = cameJustNow();
-    Fields seen = Rig.fields("{'seen': 1}");
-    written(
-        other(
-            create("later")
-                .arrived(now(rig.otherRouter).setting(laterDoes ? seen.upserting() : seen))));
-    WriteOp update = rig.update("a", "slow", "{}", slow);
+    Fields seen = Rig.fields("{'seen': 1}").upserting(later);
+    written(other(create("later").arrived(now(rig.otherRouter).setting(seen))));
+    Fields fields = Rig.fields("{'%s': 1}".formatted(field)).upserting(own);
 
-    WriteResult result =
-        rig.write(update.arrived(slow.setting(slowDoes ? seen.upserting() : seen)));
+    assertFate(rig.write(rig.update("a", "merged", "{}", slow).arrived(slow.setting(fields))), fate);
+  }
 
-    assertThat(status(result)).isEqualTo(slowDoes && laterDoes ? 200 : 429);
-    assertThat(rig.get("a")).isEqualTo("later");
+  private void assertFate(WriteResult result, String fate) {
+    assertThat(result instanceof WriteResult.Written done ? done.effect() : result)
+        .isEqualTo(fate.equals("LATE") ? WriteErrors.LATE : WriteResult.Effect.valueOf(fate));
+    assertThat(rig.get("a")).isEqualTo(fate.equals("UPDATED") ? "merged" : "later");
+  }
+
+  /** It may hold the very version that the write was to replace. */
+  @Test
+  void aReindexsCopySupersedesNothing() {
+    Arrival slow = cameJustNow();
+    written(other(rig.op("a", "copy").arrived(new Arrival(rig.nowNanos(rig.otherRouter), false))));
+
+    assertThat(rig.write(rig.op("a", "slow").arrived(slow))).isEqualTo(WriteErrors.LATE);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Fields;
+import io.evenkeel.replication.Fields.Upsert;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.store.Stamps;
 import java.util.ArrayList;
@@ -39,28 +40,28 @@ record Footprint(Stamps stamps, List<Step> steps) {
    */
   record Step(@Nullable Fields fields, boolean plain, boolean creates, Asked asked, Commit commit) {
     static Step of(WriteOp op, Asked asked, Commit commit) {
-      // A write with no request has no place in the order of arrival.
+      // One that does not yield, such as a reindex's copy, has no place in the order of arrival.
       return new Step(
           op.fields(),
-          op.arrival() != null && isPlain(op),
+          op.arrival() != null && op.arrival().yields() && isPlain(op),
           op.kind() == WriteOp.Kind.CREATE,
           asked,
           commit);
     }
 
     boolean isInTheWayOf(@Nullable Fields others) {
-      return fields == null || others == null || fields.overlap(others);
+      return fields == null || others == null || fields.overlap(others) || (creates && others.upsert() == Upsert.NOTHING);
     }
 
     /** Whether the write of those fields, had it come just before, would have set only them. */
     boolean mayFollow(@Nullable Fields others) {
-      return plain && (!creates || others == null || others.upserts());
+      return plain && (!creates || others == null || others.upsert() == Upsert.THE_SAME);
     }
 
     private boolean outdates(Step earlier) {
       return (plain || !earlier.plain)
           && asked.follows(earlier.asked)
-          && (fields == null || (earlier.fields != null && fields.includes(earlier.fields)));
+          && (fields == null || (earlier.fields != null && !earlier.creates && fields.includes(earlier.fields)));
     }
   }
 
@@ -68,7 +69,7 @@ record Footprint(Stamps stamps, List<Step> steps) {
   static boolean isPlain(WriteOp op) {
     Fields fields = op.fields();
     return fields != null
-        ? fields.plain() && !op.onlyAsks() && (op.kind() != WriteOp.Kind.CREATE || fields.upserts())
+        ? fields.plain() && !op.onlyAsks() && (op.kind() != WriteOp.Kind.CREATE || fields.upsert() == Upsert.THE_SAME)
         : op.kind() != WriteOp.Kind.CREATE && op.condition() instanceof Condition.None;
   }
 

@@ -8,6 +8,7 @@ import io.evenkeel.http.Json;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Fields;
+import io.evenkeel.replication.Fields.Upsert;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.runtime.ApiException;
 import java.io.ByteArrayOutputStream;
@@ -78,7 +79,7 @@ record Update(
 
   Fields fields() {
     Fields fields = Fields.of(changes);
-    return changes.equals(upsert) ? fields.upserting() : fields;
+    return upsert == null ? fields : fields.upserting(changes.equals(upsert) ? Upsert.THE_SAME : Upsert.ANOTHER);
   }
 
   /** The same for a listing that exists, but that it leaves those fields as they are. */
