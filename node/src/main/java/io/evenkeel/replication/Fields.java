@@ -77,14 +77,16 @@ public record Fields(long[] paths, boolean plain, Upsert upsert) {
   }
 
   Fields at(BitSet places) {
-    return new Fields(places.stream().mapToLong(place -> paths[place]).toArray(), plain, Upsert.NOTHING);
+    return new Fields(
+        places.stream().mapToLong(place -> paths[place]).toArray(), plain, Upsert.NOTHING);
   }
 
   /** All that any of these have. */
   public static Fields union(Collection<Fields> all) {
     return new Fields(
         all.stream().flatMapToLong(each -> Arrays.stream(each.paths)).sorted().distinct().toArray(),
-        false, Upsert.NOTHING);
+        false,
+        Upsert.NOTHING);
   }
 
   public Fields notPlain() {

@@ -173,7 +173,8 @@ class SupersededWritesTest {
     "other, ANOTHER, ANOTHER, UPDATED",
     "other, NOTHING, ANOTHER, LATE"
   })
-  void anUpdateThatALaterUpsertHasPassedIsJudgedByItsOwnUpsert(String field, Upsert own, Upsert later, String fate) {
+  void anUpdateThatALaterUpsertHasPassedIsJudgedByItsOwnUpsert(
+      String field, Upsert own, Upsert later, String fate) {
     rig.delete("a", Condition.NONE);
     rig.run(0.1);
     Arrival slow = cameJustNow();
@@ -181,7 +182,8 @@ class SupersededWritesTest {
     written(other(create("later").arrived(now(rig.otherRouter).setting(seen))));
     Fields fields = Rig.fields("{'%s': 1}".formatted(field)).upserting(own);
 
-    assertFate(rig.write(rig.update("a", "merged", "{}", slow).arrived(slow.setting(fields))), fate);
+    assertFate(
+        rig.write(rig.update("a", "merged", "{}", slow).arrived(slow.setting(fields))), fate);
   }
 
   private void assertFate(WriteResult result, String fate) {

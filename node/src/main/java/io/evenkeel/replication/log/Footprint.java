@@ -50,7 +50,10 @@ record Footprint(Stamps stamps, List<Step> steps) {
     }
 
     boolean isInTheWayOf(@Nullable Fields others) {
-      return fields == null || others == null || fields.overlap(others) || (creates && others.upsert() == Upsert.NOTHING);
+      return fields == null
+          || others == null
+          || fields.overlap(others)
+          || (creates && others.upsert() == Upsert.NOTHING);
     }
 
     /** Whether the write of those fields, had it come just before, would have set only them. */
@@ -61,7 +64,8 @@ record Footprint(Stamps stamps, List<Step> steps) {
     private boolean outdates(Step earlier) {
       return (plain || !earlier.plain)
           && asked.follows(earlier.asked)
-          && (fields == null || (earlier.fields != null && !earlier.creates && fields.includes(earlier.fields)));
+          && (fields == null
+              || (earlier.fields != null && !earlier.creates && fields.includes(earlier.fields)));
     }
   }
 
@@ -69,7 +73,9 @@ record Footprint(Stamps stamps, List<Step> steps) {
   static boolean isPlain(WriteOp op) {
     Fields fields = op.fields();
     return fields != null
-        ? fields.plain() && !op.onlyAsks() && (op.kind() != WriteOp.Kind.CREATE || fields.upsert() == Upsert.THE_SAME)
+        ? fields.plain()
+            && !op.onlyAsks()
+            && (op.kind() != WriteOp.Kind.CREATE || fields.upsert() == Upsert.THE_SAME)
         : op.kind() != WriteOp.Kind.CREATE && op.condition() instanceof Condition.None;
   }
 

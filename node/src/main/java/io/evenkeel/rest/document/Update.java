@@ -79,7 +79,9 @@ record Update(
 
   Fields fields() {
     Fields fields = Fields.of(changes);
-    return upsert == null ? fields : fields.upserting(changes.equals(upsert) ? Upsert.THE_SAME : Upsert.ANOTHER);
+    return upsert == null
+        ? fields
+        : fields.upserting(changes.equals(upsert) ? Upsert.THE_SAME : Upsert.ANOTHER);
   }
 
   /** The same for a listing that exists, but that it leaves those fields as they are. */

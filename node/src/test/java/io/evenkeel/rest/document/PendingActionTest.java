@@ -114,7 +114,8 @@ class PendingActionTest {
       PendingAction upsert =
           afterReading(
               "{\"doc\": {\"pay\": 2}, \"upsert\": {\"pay\": %d}}".formatted(same ? 2 : 0));
-      assertThat(upsert.fields().upsert()).isEqualTo(same ? Fields.Upsert.THE_SAME : Fields.Upsert.ANOTHER);
+      assertThat(upsert.fields().upsert())
+          .isEqualTo(same ? Fields.Upsert.THE_SAME : Fields.Upsert.ANOTHER);
     }
   }
 
