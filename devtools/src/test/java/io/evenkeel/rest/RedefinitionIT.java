@@ -147,10 +147,16 @@ class RedefinitionIT {
     send("PUT", "/jobs/_doc/odd", "{'pay': '1000'}");
     String byPay = send("POST", "/jobs/_search?scroll=1m&sort=pay", "").get("_scroll_id").asText();
     String byId = send("POST", "/jobs/_search?scroll=1m&sort=_doc", "").get("_scroll_id").asText();
+    String ofSome =
+        send("POST", "/jobs/_search?scroll=1m&sort=_doc&q=_exists_:pay", "")
+            .get("_scroll_id")
+            .asText();
     assertThat(send("POST", "/jobs/_redefine", PAY_AS_NUMBER).get("indexed").asInt())
         .isEqualTo(LISTINGS + 1);
     assertThat(count("pay:[290 TO 1000]")).isEqualTo(11);
     assertThat(cluster.send("GET", "/_search/scroll/" + byPay, "").status()).isEqualTo(404);
+    assertThat(cluster.send("GET", "/_search/scroll/" + ofSome, "").json().toString())
+        .contains("redefined");
     assertThat(send("GET", "/_search/scroll/" + byId, "").at("/hits/hits")).hasSize(10);
   }
 

@@ -31,6 +31,9 @@ final class EditedHits {
   private final List<Slots> unmatched = new ArrayList<>();
   private long total;
 
+  /** No listing of a higher rank can still be a hit. */
+  private long lastRank = Long.MAX_VALUE;
+
   EditedHits(List<ShownSegment> parts, Plan plan, Places places) {
     this.parts = parts;
     this.plan = plan;
@@ -71,12 +74,12 @@ final class EditedHits {
 
   /** Says whether its place is known. */
   private boolean offer(long key, int part, int slot) {
-    switch (places.find(key, plan, place -> compete(place, parts.get(part), slot))) {
+    switch (places.find(key, plan, lastRank, place -> compete(place, parts.get(part), slot))) {
       case UNKNOWN -> {
         return false;
       }
       case UNMATCHED -> unmatched.get(part).add(slot >>> 6, 1L << slot);
-      case PASSED, AHEAD -> total++;
+      case MATCHED -> total++;
     }
     return true;
   }
@@ -97,7 +100,7 @@ final class EditedHits {
             place.score(),
             place.sort()));
     if (worstFirst.size() > plan.topN()) {
-      worstFirst.remove();
+      lastRank = Places.rank(plan, worstFirst.remove().sort());
     }
   }
 

@@ -60,8 +60,12 @@ public final class PinnedSearch {
     var pinned = (Node.Pinned) requireNonNull(asked.postFilter());
     keeper.use(indexId, pinned.view());
     IndexInfo index = requireNonNull(asOf.index(indexId));
-    readiness.require(shares, Edition.searched(index), pinned.view().start());
-    shares.read(segments -> search(segments, index, asOf.ranges(), pinned, asked, out));
+    Plan plan = asked.withPostFilter(pinned.filter() instanceof Node.All ? null : pinned.filter());
+    if (readiness.require(shares, Edition.searched(index), pinned.view().start())) {
+      shares.read(segments -> search(segments, index, asOf.ranges(), pinned, plan, out));
+    } else {
+      shares.search(plan, out);
+    }
   }
 
   private void search(
@@ -69,10 +73,9 @@ public final class PinnedSearch {
       IndexInfo index,
       Ranges ranges,
       Node.Pinned pinned,
-      Plan asked,
+      Plan plan,
       AnswerWriter out) {
     PinnedView view = pinned.view();
-    Plan plan = asked.withPostFilter(pinned.filter() instanceof Node.All ? null : pinned.filter());
     var before = new Node.Before(view.start(), true);
     var untouched = new ArrayList<ShownSegment>();
     var edited = new ArrayList<ShownSegment>();

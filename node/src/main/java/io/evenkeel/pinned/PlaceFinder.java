@@ -51,7 +51,7 @@ record PlaceFinder(
       for (Hit hit : then.search(plan.withoutAggs().withAfter(List.of()).withTopN(read)).hits()) {
         found.put(hit.id(), new Place(hit.score(), hit.sort()));
       }
-      listings.subList(0, read).forEach(each -> places.put(each.key(), found.get(each.id())));
+      listings.subList(0, read).forEach(each -> places.put(each.key(), plan, found.get(each.id())));
     } finally {
       copies.forEach(PinnedReader::close);
     }

@@ -8,7 +8,6 @@ import io.evenkeel.index.View;
 import io.evenkeel.map.Checkpoint;
 import io.evenkeel.store.GroupState;
 import io.evenkeel.store.RecordStore;
-import java.util.function.LongSupplier;
 
 /**
  * Keeps a search index that has yet to reach a view's start from answering for it. The start can
@@ -31,28 +30,31 @@ final class Readiness {
     this.store = store;
   }
 
-  /** Throws {@link ViewErrors#unavailable} unless the shares have every write before the start. */
-  void require(View shares, Edition edition, Checkpoint start) {
+  /**
+   * Throws {@link ViewErrors#unavailable} unless the shares have every write before the start. Says
+   * whether they may have any later one.
+   */
+  boolean require(View shares, Edition edition, Checkpoint start) {
     Integer behind = null;
+    boolean written = false;
     for (View.Progress each : shares.progress()) {
-      long seqNo = Math.max(start.nextOfGroup(each.group()), start.nextOfGroup(each.copy()));
+      long ofGroup = start.nextOfGroup(each.group());
+      long ofCopy = start.nextOfGroup(each.copy());
+      var boundary = new Boundary(each.copy(), edition.indexId(), Math.max(ofGroup, ofCopy));
+      GroupState stored = store.state(each.copy());
+      long next = stored == null ? -1 : stored.marks().nextSeqNo(edition.indexId());
       // All are noted now, since the logs may be further on at the next try.
-      if (!isPast(
-          new Boundary(each.copy(), edition.indexId(), seqNo),
-          () -> indexes.reached(edition, each))) {
+      if (stored == null
+          || next < boundary.seqNo
+          || indexes.reached(edition, each)
+              < positions.asMap().merge(boundary, stored.applied().position(), Math::min)) {
         behind = each.group();
       }
+      written |= next > Math.min(ofGroup, ofCopy);
     }
     if (behind != null) {
       throw ViewErrors.unavailable(behind);
     }
-  }
-
-  private boolean isPast(Boundary boundary, LongSupplier position) {
-    GroupState stored = store.state(boundary.group);
-    return stored != null
-        && stored.marks().nextSeqNo(boundary.indexId) >= boundary.seqNo
-        && position.getAsLong()
-            >= positions.asMap().merge(boundary, stored.applied().position(), Math::min);
+    return written;
   }
 }

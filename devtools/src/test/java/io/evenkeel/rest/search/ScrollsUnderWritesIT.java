@@ -41,6 +41,7 @@ class ScrollsUnderWritesIT {
         "'_score'",
         "'pay'",
         "{'pay': 'desc'}",
+        "{'_id': 'desc'}",
         "{'title.keyword': 'desc'}, '_score', 'pay'"
       })
   void editsOfSortValuesMoveNoListing(String sort) {

@@ -14,11 +14,15 @@ final class BeforeClause extends Filter {
   /** A lower sequence number is early enough in any group, so its id need not be hashed. */
   private final long lowest;
 
+  /** From this one on, it is too late in any. */
+  private final long highest;
+
   BeforeClause(Node.Before node, Segment segment, Scratch scratch) {
     super(scratch);
     this.node = node;
     this.segment = segment;
     lowest = Arrays.stream(node.checkpoint().nextSeqNos()).min().orElseThrow();
+    highest = Arrays.stream(node.checkpoint().nextSeqNos()).max().orElseThrow();
   }
 
   @Override
@@ -27,7 +31,8 @@ final class BeforeClause extends Filter {
     for (int i = 0; i < count; i++) {
       int slot = slots[i];
       long seqNo = node.unedited() ? segment.seqNo(slot) : segment.firstSeqNo(slot);
-      if (seqNo < lowest || node.checkpoint().covers(segment.hash(slot, buffer), seqNo)) {
+      if (seqNo < lowest
+          || (seqNo < highest && node.checkpoint().covers(segment.hash(slot, buffer), seqNo))) {
         slots[kept++] = slot;
       }
     }

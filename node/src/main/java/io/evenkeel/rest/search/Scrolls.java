@@ -18,7 +18,10 @@ import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.parse.Circumstances.Purpose;
 import io.evenkeel.query.parse.SortField;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.PinnedView;
+import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.index.IndexExpression;
@@ -252,11 +255,11 @@ public record Scrolls(Searcher searcher) {
     SearchEndpoints.reserved(request, matches.check());
     ScrollCursor cursor = resume(request, matches, id, keepAlive);
     SearchResult page = cursor.next();
-    // Under another edition or other synonyms, listings have other scores and sort values, so the
-    // cursor would skip or repeat some.
+    // Under another edition or other synonyms, other listings match, with other scores and sort
+    // values.
     OpenIndex index = indexOf(id);
     Schema schema = index.schema();
-    if ((page.request().sortFields().size() > 1 && schema.edition() != id.edition())
+    if ((schema.edition() != id.edition() && !isOfAllById(matches.check()))
         || (CursorWeights.reading(schema) != id.reading()
             && CursorWeights.decideOrder(matches.check()))) {
       throw ended(id, "redefined");
@@ -269,6 +272,14 @@ public record Scrolls(Searcher searcher) {
       repeats.count(text);
     }
     return answer(request, id.next(id.total(), cursor.place()), page);
+  }
+
+  /** No definition has a say in such a search. */
+  private static boolean isOfAllById(SearchRequest search) {
+    Plan plan = search.plan();
+    return plan.sort().size() == 1
+        && plan.postFilter() == null
+        && Nodes.unscored(plan.query()) instanceof Node.All;
   }
 
   private static ObjectNode placeOf(ScrollId id) {
