@@ -142,4 +142,5 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Several indexes, aliases and reindexing](several-indexes.md)
 - [Tasks and scrolls behind stateless routers](long-operations.md)
 - [Scrolls under writes](scrolls-under-writes.md)
+- [Exact scrolls, on pinned views](pinned-views.md)
 - [What a bulk costs a router](cost-of-a-bulk.md)

@@ -87,6 +87,8 @@ have bit 30 of that set and clear in turn. Numbers are big-endian.
 | default | `08`, index id, hash, id | Empty. Such a copy had that listing, and could read only its key. |
 | default | `09` | Present if such a copy fell behind under an earlier release, so that its own listings are unconfirmed. |
 | default | `09`, index id, hash, id | A spare that no readable key confirms. |
+| default | `0a`, 0, view id | A pin of a [view](pinned-views.md). Only from feature level 17. |
+| default | `0b`, index id, hash, the sequence number that replaced it | A version that a pin needs. |
 | log | position | An entry. |
 
 While a repository [takes a log](../docs/snapshots.md#restoring-to-a-moment), the family `log` also has each recent entry after five bytes of `ff`, by period, group, depth, epoch and position, with a link to the entry before it.

@@ -1,5 +1,7 @@
 # Scrolls under writes
 
+This is how a scroll works below feature level 17. [Pinned views](pinned-views.md) took its place.
+
 A scroll shows current versions, and holds nothing on the servers. Yet clients treat it as a snapshot: elasticdump stops at the first page's total, and others at a short page.
 So nothing that is written meanwhile may take the place of an untouched listing, and pages must keep their size.
 

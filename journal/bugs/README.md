@@ -169,7 +169,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
-| [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
+| [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
 | [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
@@ -286,6 +286,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A scroll that began after a power cut lacked listings](scroll-after-a-power-cut-lacks-listings.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
 | [One page of a scroll shows a listing twice](scroll-page-shows-a-listing-twice.md) | Fixed |
+| [A sorted scroll dropped or doubled edited listings](scroll-drops-edited-listings.md) | Fixed |
+| [A client that kept the first scroll id got one page for ever](first-scroll-id-never-ends.md) | Fixed |
+| [A redefinition widened a scroll in order of id](redefinition-widens-a-scroll.md) | Fixed |
 | [A scroll with a facet and a suggester ended after one page](scroll-with-suggest-ends-after-a-page.md) | Fixed |
 | [A search that met an index's deletion stalled, and failed if it then met a second](search-fails-at-alias-switch.md) | Fixed |
 | [A search showed a hit whose new field its query excludes](search-shows-excluded-listing.md) | Fixed |

@@ -15,17 +15,21 @@ A note keeps its key, and a router that finds a key taken tries the next. Blocks
 Each keeper notes its newest number and a digest of those counts in the index's folder. So after all three have restarted, the same counts get the same number, and any others leap ahead of it.
 At first numbering then started at random, and every cursor in order of score was a 404, though `2e4dda70` and OpenSearch go on.
 
-Chance is left where a root has no such note, and where a change of an index's analysis or fields shifts its marks by a hash. A cursor from before is then taken for a kept one at most once in 65,000 times.
+A change of an index's analysis or fields first shifted its marks by a hash, so a cursor from before was taken for a kept one up to once in 65,000 times.
+From feature level 17, each such change adds 512 to a mark, and a root leaps by multiples of 512. So an older mark names a version at least 512 before its own, and only 256 are kept.
+For 30 minutes after the level has risen, routers still take the hashed marks.
+
+Chance is left for a cursor of another index or edition, where a root has no note, and once 24 bits have wrapped: at most once in 65,000 times. A search that weighs no term errs once in 16 million.
 
 **Why some chance must stay.** Clients send a cursor back as doubles, so it has 24 bits for its weights and nothing else: no index, and no date. A page must accept the 256 marks that are kept.
 It should refuse every mark ever given for another index, edition, analysis or set of fields. Those have no bound, so under any numbering some of them equal a kept one. A further sort value would give room, but would break programs that read or build cursors.
 
-**Not chosen.** Each of these would pass the open test, which only adds fields, and would leave the other cases to chance.
+**Not chosen.**
 
-- A counter in place of the hash. At 512 marks a step, 128 steps equal a root's shortest leap. An index with many mappings and one restart would then be up to 36 times as likely to err. It would also end the cursors that span an upgrade.
-- Passing over hashes that lie near an earlier field's. Routers of `2e4dda70` would refuse those cursors throughout an upgrade, in the same indexes where only a cursor that spans the mapping can err now.
+- A further sort value. It changes the shape of `sort`.
+- The counter with leaps of any length. At 512 marks a step, 128 steps equal a root's shortest leap, so an index with many mappings and one restart would be up to 36 times as likely to err.
 - A note for every mark, as for several indexes. Every search in order of score would then depend on the keepers.
 
-**Test.** `KeepersTest.eachVersionHasTheNextNumber`, `aVersionOutlivesARestartOfAllServersOnlyIfItsCountsDo` and `aNoteKeepsItsKeyWhenAnotherAsksForIt`. `CursorsTest.noMarkStandsForTwoKeptVersionsAsFieldsAreAdded` shows what is left.
+**Test.** `KeepersTest.eachVersionHasTheNextNumber`, `aVersionOutlivesARestartOfAllServersOnlyIfItsCountsDo` and `aNoteKeepsItsKeyWhenAnotherAsksForIt`. `CursorsTest.noMarkStandsForTwoKeptVersionsAsFieldsAreAdded` and `MarkShiftsTest`.
 
 **Cost.** A new note takes two rounds to most keepers, where it took one to any.

@@ -44,7 +44,6 @@ final class EditedHits {
 
   /** Throws {@link ViewErrors#placing} if it takes another request to place them all. */
   void rank(PlaceFinder finder) {
-    places.moveTo(plan);
     var unplaced = new ArrayList<Unplaced>();
     for (int part = 0; part < parts.size(); part++) {
       Segment segment = parts.get(part).segment();

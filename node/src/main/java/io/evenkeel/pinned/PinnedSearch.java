@@ -91,6 +91,7 @@ public final class PinnedSearch {
     room.use(
         new PlacesRoom.Key(
             view.id(), view.seal() != null, pinned.search(), Edition.searched(index).number()),
+        plan,
         places -> {
           var hits = new EditedHits(edited, plan, places);
           hits.rank(new PlaceFinder(store, keeper, ranges, index, view, plan));

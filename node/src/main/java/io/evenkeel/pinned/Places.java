@@ -39,9 +39,17 @@ final class Places {
   private final Hasher64 hasher;
 
   /** An entry that is not empty is a rank, and then the place. */
-  private LongObjectHashMap<byte[]> known = new LongObjectHashMap<>();
+  private final LongObjectHashMap<byte[]> known = new LongObjectHashMap<>();
 
-  private List<SortValue> cursor = List.of();
+  /** Of a listing up to this cursor, only that it was passed may be kept. It is empty at first. */
+  private List<SortValue> passed = List.of();
+
+  /** The earliest cursor of the pages since {@link #sinceNanos}, or null before the first. */
+  private @Nullable List<SortValue> earliest;
+
+  private long sinceNanos;
+  private long passedRank = Long.MIN_VALUE;
+  private long cursorRank;
   private long bytes;
 
   Places(long seed) {
@@ -73,13 +81,31 @@ final class Places {
     return bytes;
   }
 
-  /** Gets ready for a page. Only that a listing was passed is kept, so going back forgets all. */
-  void moveTo(Plan page) {
-    if (!cursor.isEmpty() && (page.after().isEmpty() || page.compare(page.after(), cursor) < 0)) {
-      known = new LongObjectHashMap<>();
-      bytes = 0;
+  /**
+   * Gets ready for a page. Places are forgotten only behind all the pages that were lately asked
+   * for, so that a retry and the page after it do not undo each other's work.
+   */
+  @SuppressWarnings("ReferenceEquality") // The two empty entries differ only so.
+  void moveTo(Plan page, long nowNanos) {
+    List<SortValue> cursor = page.after();
+    if (earliest == null || isBefore(cursor, earliest, page)) {
+      sinceNanos = earliest == null ? nowNanos : sinceNanos;
+      earliest = cursor;
     }
-    cursor = page.after();
+    if (isBefore(cursor, passed, page)) {
+      bytes -= (long) BYTES_PER_ENTRY * known.removeAll((_, entry) -> entry == PASSED);
+      passed = cursor;
+    } else if (known.isEmpty() || nowNanos - sinceNanos > ViewTiming.RETRIES.toNanos()) {
+      passed = earliest;
+      earliest = cursor;
+      sinceNanos = nowNanos;
+    }
+    passedRank = passed.isEmpty() ? Long.MIN_VALUE : rank(page, passed);
+    cursorRank = cursor.isEmpty() ? Long.MIN_VALUE : rank(page, cursor);
+  }
+
+  private static boolean isBefore(List<SortValue> cursor, List<SortValue> other, Plan page) {
+    return !other.isEmpty() && (cursor.isEmpty() || page.compare(cursor, other) < 0);
   }
 
   long keyOf(BytesRef id) {
@@ -91,13 +117,13 @@ final class Places {
     byte[] entry = UNMATCHED;
     if (place != null) {
       byte[] rank = ByteBuffer.allocate(Long.BYTES).putLong(rank(page, place.sort)).array();
-      entry = isPassed(place, page) ? PASSED : CODEC.encodeAfter(rank, place);
+      entry = isUpTo(passed, place, page) ? PASSED : CODEC.encodeAfter(rank, place);
     }
     known.put(key, entry);
     bytes += BYTES_PER_ENTRY + weight(entry);
   }
 
-  private boolean isPassed(Place place, Plan page) {
+  private static boolean isUpTo(List<SortValue> cursor, Place place, Plan page) {
     return !cursor.isEmpty() && page.compare(place.sort, cursor) <= 0;
   }
 
@@ -112,16 +138,18 @@ final class Places {
     if (entry == null || entry == UNMATCHED) {
       return entry == null ? Standing.UNKNOWN : Standing.UNMATCHED;
     }
-    if (entry != PASSED && ByteBuffer.wrap(entry).getLong() <= lastRank) {
-      var in = new ByteReader(entry);
-      in.seek(Long.BYTES);
-      Place place = CODEC.read(in);
-      if (isPassed(place, page)) {
-        known.put(key, PASSED);
-        bytes -= weight(entry);
-      } else {
-        ifAhead.accept(place);
-      }
+    long rank = entry == PASSED ? 0 : ByteBuffer.wrap(entry).getLong();
+    if (entry == PASSED || rank > lastRank || (rank > passedRank && rank < cursorRank)) {
+      return Standing.MATCHED;
+    }
+    var in = new ByteReader(entry);
+    in.seek(Long.BYTES);
+    Place place = CODEC.read(in);
+    if (isUpTo(passed, place, page)) {
+      known.put(key, PASSED);
+      bytes -= weight(entry);
+    } else if (!isUpTo(page.after(), place, page)) {
+      ifAhead.accept(place);
     }
     return Standing.MATCHED;
   }

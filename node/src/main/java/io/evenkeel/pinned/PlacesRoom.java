@@ -1,5 +1,6 @@
 package io.evenkeel.pinned;
 
+import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.HeapShare;
@@ -33,11 +34,12 @@ final class PlacesRoom {
   }
 
   /** Lends a search its places. Throws a 400 or a 429 if they have no room to grow. */
-  void use(Key key, Consumer<Places> page) {
+  void use(Key key, Plan page, Consumer<Places> search) {
     Entry entry = enter(key);
     synchronized (entry) {
       try {
-        page.accept(entry.places);
+        entry.places.moveTo(page, clock.nowNanos());
+        search.accept(entry.places);
       } finally {
         count(key, entry, entry.places.bytes());
       }

@@ -33,7 +33,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 
 /**
@@ -48,8 +47,9 @@ final class ViewKeeper {
   private static final long MOST_BYTES_IF_LOW = 1L << 30;
 
   private static final long MOST_BYTES_IF_FULL = 16L << 20;
-  private static final long GRACE_MILLIS = ViewTiming.GRACE.toMillis();
-  private static final long TICK_MILLIS = ViewTiming.TICK.toMillis();
+
+  /** The keep-alive of a view that is not sealed yet. */
+  private static final long OPENING_MILLIS = ViewTiming.PATIENCE.toMillis();
 
   private final int self;
   private final Loop loop;
@@ -60,9 +60,7 @@ final class ViewKeeper {
   private final Backfill backfill;
   private final Sweeper sweeper;
   private final LongConsumer onEnd;
-
-  /** By view, how long it has left, its grace included. */
-  private final Map<Long, Long> leftMillis = new ConcurrentHashMap<>();
+  private final Lifetimes lifetimes = new Lifetimes();
 
   /** Why some views must not be pinned again, although a client or a peer still names them. */
   private final Cache<Long, String> ended =
@@ -97,10 +95,10 @@ final class ViewKeeper {
   }
 
   private CompletableFuture<ViewOpened> open(OpenView ask) {
-    if (!leftMillis.containsKey(ask.view())) {
+    if (!lifetimes.has(ask.view())) {
       makeRoom();
     }
-    leftMillis.merge(ask.view(), GRACE_MILLIS + TICK_MILLIS, Math::max);
+    lifetimes.use(ask.view(), 0, OPENING_MILLIS);
     List<Integer> groups = groups();
     for (int group : groups) {
       if (store.pinned.pin(group, ask.view()) == null) {
@@ -129,17 +127,11 @@ final class ViewKeeper {
 
   /** Views that have only their grace left make way for a new one. */
   private void makeRoom() {
-    int excess = leftMillis.size() + 1 - MOST_VIEWS;
+    int excess = lifetimes.count() + 1 - MOST_VIEWS;
     if (excess <= 0) {
       return;
     }
-    List<Long> spent =
-        leftMillis.entrySet().stream()
-            .filter(each -> each.getValue() <= GRACE_MILLIS)
-            .sorted(Map.Entry.comparingByValue())
-            .limit(excess)
-            .map(Map.Entry::getKey)
-            .toList();
+    List<Long> spent = lifetimes.spent().stream().limit(excess).toList();
     unpin(spent);
     if (spent.size() < excess) {
       throw ApiException.overloaded(
@@ -149,8 +141,8 @@ final class ViewKeeper {
   }
 
   private ViewsClosed close(CloseViews ask) {
-    List<Long> views = ask.views() == null ? List.copyOf(leftMillis.keySet()) : ask.views();
-    int known = (int) views.stream().filter(leftMillis::containsKey).count();
+    List<Long> views = ask.views() == null ? lifetimes.all() : ask.views();
+    int known = (int) views.stream().filter(lifetimes::has).count();
     end(views, "this scroll has been cleared");
     return new ViewsClosed(known);
   }
@@ -162,7 +154,7 @@ final class ViewKeeper {
 
   private void unpin(Collection<Long> views) {
     for (long view : views) {
-      leftMillis.remove(view);
+      lifetimes.remove(view);
       onEnd.accept(view);
     }
     Set<Long> gone = Set.copyOf(views);
@@ -180,19 +172,17 @@ final class ViewKeeper {
       throw ViewErrors.ended(why);
     }
     Checkpoint seal = view.seal();
-    if (seal == null) {
-      leftMillis.merge(view.id(), GRACE_MILLIS + TICK_MILLIS, Math::max);
-    } else {
-      leftMillis.put(view.id(), view.keepMillis() + GRACE_MILLIS);
-    }
+    boolean latest =
+        lifetimes.use(view.id(), view.turn(), seal == null ? OPENING_MILLIS : view.keepMillis());
     for (int group : groups()) {
       long end = seal == null ? Span.UNKNOWN : seal.nextOfGroup(group);
+      Pin pin = store.pinned.pin(group, view.id());
       hold(
           group,
           view.id(),
           indexId,
           new Span(view.start().nextOfGroup(group), end),
-          view.keepMillis());
+          latest || pin == null ? view.keepMillis() : pin.keepMillis());
     }
   }
 
@@ -228,8 +218,7 @@ final class ViewKeeper {
     List<Integer> groups = groups();
     for (InUse each : told.pins()) {
       if (groups.contains(each.group()) && ended.getIfPresent(each.view()) == null) {
-        // It loses a tick on the way, or two servers would keep it alive between them.
-        leftMillis.merge(each.view(), each.leftMillis() - TICK_MILLIS, Math::max);
+        lifetimes.hear(each.view(), each.life());
         Pin own = store.pinned.pin(each.group(), each.view());
         if (own == null || !own.span().hasEnd() || !own.covers(each.span())) {
           hold(each.group(), each.view(), each.indexId(), each.span(), each.keepMillis());
@@ -241,30 +230,25 @@ final class ViewKeeper {
 
   private void tick() {
     ClusterMap map = maps.current();
-    leftMillis.replaceAll((_, left) -> left - TICK_MILLIS);
-    var over = new HashSet<Long>();
+    var over = new HashSet<>(lifetimes.tick());
     Map<Integer, List<InUse>> news = new TreeMap<>();
     for (int group : store.pinned.groups()) {
       for (Pin pin : store.pinned.pins(group)) {
-        // One that came with a restart or a copy has its whole time again.
-        long left = leftMillis.computeIfAbsent(pin.view(), _ -> pin.keepMillis() + GRACE_MILLIS);
+        Lifetimes.Life life = lifetimes.of(pin.view(), pin.keepMillis());
         if (map.hasDeleted(pin.indexId()) || ended.getIfPresent(pin.view()) != null) {
           over.add(pin.view());
         } else if (pin.span().hasEnd() && pin.isWhole() && group < map.groups().size()) {
-          var use = new InUse(group, pin.view(), pin.indexId(), pin.span(), pin.keepMillis(), left);
+          var use = new InUse(group, pin.view(), pin.indexId(), pin.span(), pin.keepMillis(), life);
           Backfill.serversOf(map.group(group))
-              .filter(peer -> peer != self && left > GRACE_MILLIS - 2 * TICK_MILLIS)
+              .filter(peer -> peer != self && !life.isFading())
               .forEach(peer -> news.computeIfAbsent(peer, _ -> new ArrayList<>()).add(use));
         }
       }
     }
-    leftMillis.entrySet().stream()
-        .filter(each -> each.getValue() <= 0)
-        .forEach(each -> over.add(each.getKey()));
     unpin(over);
     if (keepsTooMuch()) {
       end(
-          List.copyOf(leftMillis.keySet()),
+          lifetimes.all(),
           "a server's disk had no room for the edited listings as they were at this scroll's start");
     }
     news.forEach(

@@ -52,7 +52,7 @@ final class ViewMessages {
   }
 
   record InUse(
-      int group, long view, long indexId, Pin.Span span, long keepMillis, long leftMillis) {}
+      int group, long view, long indexId, Pin.Span span, long keepMillis, Lifetimes.Life life) {}
 
   /**
    * Asks for the versions in a range of hashes that a span needs.

@@ -29,6 +29,9 @@ final class ViewTiming {
   /** The places of a search that has had no page for this long make room for those of others. */
   static final Duration IDLE_PLACES = Duration.ofSeconds(10);
 
+  /** For at least this long, a page that is asked for again finds its places as they were. */
+  static final Duration RETRIES = Duration.ofSeconds(10);
+
   /** Between the starts of two rounds of sweeps. */
   static final Duration SWEEPS = Duration.ofMinutes(1);
 

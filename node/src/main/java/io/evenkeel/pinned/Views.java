@@ -63,9 +63,9 @@ public record Views(
     var open = new OpenView(Platform.random().nextLong(), index.id());
     try {
       Checkpoint start = patiently(() -> start(open, index), client);
-      T first = search(() -> search.apply(new PinnedView(open.view(), start, null, 0)), client);
+      T first = search(() -> search.apply(new PinnedView(open.view(), start, null, 0, 0)), client);
       Checkpoint seal = patiently(() -> seal(open, start), client);
-      return new Opened<>(new PinnedView(open.view(), start, seal, 0), first);
+      return new Opened<>(new PinnedView(open.view(), start, seal, 0, 0), first);
     } catch (RuntimeException e) {
       var _ = tellAll(new CloseViews(List.of(open.view())), _ -> true);
       // No client has had a page, so a view that is lost costs it only another try.

@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
  * one to the other. So no later search finds one that the first did not count.
  *
  * @param seal null during the first search
+ * @param turn counts the searches that came before this one
  * @param keepMillis for how long after this use a sealed one is to be kept
  */
-public record PinnedView(long id, Checkpoint start, @Nullable Checkpoint seal, long keepMillis) {
+public record PinnedView(
+    long id, Checkpoint start, @Nullable Checkpoint seal, long turn, long keepMillis) {
   /** The feature level from which servers keep views. */
   public static final int LEVEL = 17;
 
+  /** The same after this search. */
   public PinnedView keptFor(long millis) {
-    return new PinnedView(id, start, seal, millis);
+    return new PinnedView(id, start, seal, turn + 1, millis);
   }
 }

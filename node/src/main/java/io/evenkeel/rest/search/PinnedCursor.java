@@ -40,13 +40,13 @@ record PinnedCursor(
   @Override
   public SearchResult first() {
     Views.Opened<SearchResult> opened = views().open(matches.index().info(), this::search, client);
-    PinnedView view = opened.view().keptFor(keepMillis());
+    PinnedView view = opened.view();
     state
         .put("view", view.id())
         .put("start", keeper.spell(view.start()))
         .put("seal", keeper.spell(plus(view.seal(), -1, view.start())))
         .put("left", opened.first().merged().total());
-    views().keep(matches.index().id(), pass(opened.first()) ? view : view.keptFor(0));
+    views().keep(matches.index().id(), view.keptFor(pass(opened.first()) ? keepMillis() : 0));
     return opened.first();
   }
 
@@ -56,7 +56,12 @@ record PinnedCursor(
     Checkpoint seal = plus(keeper.readStart(state.path("seal").asText()), 1, start);
     boolean unfinished = state.path("left").asLong() > 0;
     var view =
-        new PinnedView(state.path("view").asLong(), start, seal, unfinished ? keepMillis() : 0);
+        new PinnedView(
+            state.path("view").asLong(),
+            start,
+            seal,
+            state.path("turn").asLong(),
+            unfinished ? keepMillis() : 0);
     SearchResult page = views().search(() -> search(view), client);
     if (!pass(page) && unfinished) {
       views().keep(matches.index().id(), view.keptFor(0)); // Its grace is enough for a retry.
@@ -92,7 +97,7 @@ record PinnedCursor(
   private boolean pass(SearchResult page) {
     int hits = page.page().size();
     long left = hits < page.request().size() ? 0 : state.path("left").asLong() - hits;
-    state.put("left", left).put("keep", keepMillis());
+    state.put("left", left).put("keep", keepMillis()).put("turn", state.path("turn").asLong() + 1);
     if (hits > 0) {
       state.set("sort", ScrollCursor.after(page.page().getLast().hit(), page));
     }
