@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param filter that of the alias that the first page came through
  * @param shownSorts how many of its sort fields the client asked for
  * @param total that of the first page
- * @param after the {@linkplain ScrollCursor#place cursor}, with its view
+ * @param after the {@linkplain ScrollCursor#place cursor}, and its view if it has one
  */
 record ScrollId(
     String index,
