@@ -34,6 +34,9 @@ Both sides have used the same epochs and positions for different entries, so no 
 Before that it asks every coordinator for 3 s, or a server that merely restarted would desert a side that is still running.
 The comparison goes by content alone. Terms had dropped a write whose term was lower and whose version was no higher.
 
+Two servers of a group can also write with no coordinator at all, and leave no trace in the map. So one that is running when it learns that both were declared lost compares by content too.
+One that was stopped first cannot be told from one that stopped before the declaration, and still goes by terms. Comparing all by content would put every listing that was since edited or deleted into the files of an ordinary loss.
+
 Rival leaders used to hand over, which was a merge. Now both go on until the operator stops one. A leader does not skip past the versions of a fork, or the two would do so in turn for ever.
 
 ## What had to stay

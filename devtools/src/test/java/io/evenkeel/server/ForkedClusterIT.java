@@ -33,9 +33,8 @@ class ForkedClusterIT {
           .forEach(name -> cluster.local().node(name).stop());
       List.of("coordinator-0", "server-2", "router-0").forEach(cluster.local()::start);
       FIRST_COORDINATORS.forEach(name -> declareLost(cluster, name));
-      awaitHealth(cluster, "Down: ");
-      FIRST_COORDINATORS.forEach(cluster.local()::start);
       declareLost(cluster, "server-1");
+      FIRST_COORDINATORS.forEach(cluster.local()::start);
       assertThat(
               Wait.until(
                   LONG,

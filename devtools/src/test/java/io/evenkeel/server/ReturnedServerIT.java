@@ -118,6 +118,25 @@ class ReturnedServerIT {
     }
   }
 
+  /**
+   * A pause stands for a partition, behind which the two could have taken the write at any time.
+   */
+  @Test
+  void andSetsAsideWhateverDiffersSinceItsWriteMayBeTheLater() throws IOException {
+    try (TestCluster cluster = TestCluster.start(2, 1)) {
+      cluster.send("PUT", "/jobs/_doc/a", "{}").orThrow();
+      LOST.forEach(name -> cluster.local().node(name).pause());
+      declareLostAndReplace(cluster);
+      cluster.send("PUT", "/jobs/_doc/a", "{\"n\":2}").orThrow();
+
+      LOST.forEach(name -> cluster.local().node(name).resume());
+
+      awaitWordOfFiles(cluster);
+      assertThat(lines(cluster, ".*-contested\\.jsonl"))
+          .containsExactly("{\"_id\":\"a\",\"_version\":1,\"_source\":{}}");
+    }
+  }
+
   @Test
   void oneThatReturnsInAnOutageComparesAfterIt() throws IOException {
     try (TestCluster cluster = TestCluster.start(2, 1)) {

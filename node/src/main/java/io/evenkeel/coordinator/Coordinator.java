@@ -146,7 +146,8 @@ public final class Coordinator {
             ? List.of()
             : duties.vouchers().awaited().stream().map(ServerInfo::name).toList(),
         duties == null ? List.of() : duties.rolledBack(),
-        duties == null ? List.of() : duties.forkedServers());
+        duties == null ? List.of() : duties.forkedServers(),
+        membership.voters());
   }
 
   private boolean inTouch() {

@@ -91,6 +91,14 @@ final class Membership {
     return runner != null && runner.inTouch() && seat.isAmong(runner.committedRoster().voters());
   }
 
+  /** The numbers of the coordinators that vote, or none unless this one is working. */
+  List<Integer> voters() {
+    RaftRunner runner = runner();
+    return runner == null || !isWorking()
+        ? List.of()
+        : runner.committedRoster().voters().stream().map(RaftMember::index).toList();
+  }
+
   /** What it is doing or waiting for while it is not working. */
   String activity() {
     return activity;

@@ -64,6 +64,7 @@ public final class CoordinatorCalls {
    * @param awaited the servers without whose word a leader changes no index and adds no server
    * @param rolledBack the logs that a leader has {@linkplain Commits#refused refused}
    * @param forked the servers that a leader has found to have a fork of the map
+   * @param voters the numbers of the coordinators that vote, or none unless it is working
    */
   public record Standing(
       String name,
@@ -71,12 +72,14 @@ public final class CoordinatorCalls {
       String detail,
       List<String> awaited,
       List<LogPosition> rolledBack,
-      @Since(CatalogHistory.LEVEL) List<ServerInfo> forked) {
+      @Since(CatalogHistory.LEVEL) List<ServerInfo> forked,
+      @Since(17) List<Integer> voters) {
 
     public static final String LEADS = "leads";
 
     public Standing {
       forked = Objects.requireNonNullElse(forked, List.of());
+      voters = Objects.requireNonNullElse(voters, List.of());
     }
 
     public boolean leads() {
@@ -84,7 +87,8 @@ public final class CoordinatorCalls {
     }
 
     static Standing silent(String name) {
-      return new Standing(name, false, "does not answer", List.of(), List.of(), List.of());
+      return new Standing(
+          name, false, "does not answer", List.of(), List.of(), List.of(), List.of());
     }
   }
 }

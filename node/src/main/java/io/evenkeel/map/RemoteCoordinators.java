@@ -51,6 +51,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private final Bypass bypass;
   private final List<Waiting> urgent = new ArrayList<>();
   private final List<Waiting> unhurried = new ArrayList<>();
+  private volatile List<Integer> voters = List.of();
   private int leader;
 
   public RemoteCoordinators(ClusterConfig cluster, MapSource maps, Loop loop, Calls calls) {
@@ -126,12 +127,26 @@ public final class RemoteCoordinators implements CoordinatorClient {
     return askAll(new CoordinatorCalls.Inquire());
   }
 
-  /** For each coordinator, whether it answers at all. */
+  /**
+   * For each coordinator that was last said to vote, whether it answers at all. One that has been
+   * declared lost is left out, or a cluster that has lost most of them could never be mended.
+   */
   public List<CompletableFuture<Boolean>> answers() {
-    return coordinators.stream()
-        .map(each -> calls.call(each, new CoordinatorCalls.Inquire(), CALL_TIMEOUT.multipliedBy(2)))
-        .map(reply -> reply.handle((standing, _) -> standing != null))
-        .toList();
+    List<Integer> counted = voters;
+    var answers = new ArrayList<CompletableFuture<Boolean>>();
+    for (int i = 0; i < coordinators.size(); i++) {
+      CompletableFuture<Boolean> answer =
+          calls
+              .call(
+                  coordinators.get(i), new CoordinatorCalls.Inquire(), CALL_TIMEOUT.multipliedBy(2))
+              .thenAccept(
+                  standing -> voters = standing.voters().isEmpty() ? voters : standing.voters())
+              .handle((_, failure) -> failure == null);
+      if (counted.isEmpty() || counted.contains(i)) {
+        answers.add(answer);
+      }
+    }
+    return answers;
   }
 
   /**

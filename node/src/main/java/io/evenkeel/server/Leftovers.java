@@ -122,7 +122,7 @@ final class Leftovers {
    * Takes this server's data folder and name. The store must still have the map that it was written
    * under.
    *
-   * @param forked whether that map is a fork which the cluster has disowned
+   * @param forked whether its writes are of another history than the cluster's
    */
   Leftovers(RecordStore store, Path data, String name, Servers servers, boolean forked) {
     this.forked = forked;
@@ -131,6 +131,25 @@ final class Leftovers {
     this.servers = servers;
     kept = new KeptMap(store).read(name);
     formerSelf = kept.serverNamed(name);
+  }
+
+  /**
+   * For a server that was running when it was declared lost. With another such holder it could take
+   * writes beside the cluster, with no coordinator and so with no fork of the map.
+   */
+  void allowForWritesApart(ClusterMap map) {
+    if (!forked
+        && formerSelf != null
+        && kept.groupsOf(formerSelf.id()).stream()
+            .filter(group -> wentOnWithout(group, map))
+            .anyMatch(group -> group.holders().size() - map.holdersLeft(group).size() >= 2)) {
+      forked = true;
+      witnesses.clear();
+    }
+  }
+
+  boolean isForked() {
+    return forked;
   }
 
   boolean foundAny() {

@@ -55,12 +55,17 @@ final class OldCopies implements AutoCloseable {
       LOG.error(
           "This server's fork of the map was declared lost. Its catalog is in the data folder's {}",
           SetAside.writeCatalog(SetAside.in(data), kept));
-      keep(store, PREFIX + kept.version() + FORKED);
+      keepAsFork(store);
       // Both sides have given the same places in their logs to different entries.
       new KeptMap(store).startOver(name, map);
     } else if (!new Leftovers(store, data, name, servers, false).compare(map)) {
       keep(store, PREFIX + kept.version());
     }
+  }
+
+  /** Has the store's present listings compared by their content, in this run or a later one. */
+  void keepAsFork(RecordStore store) {
+    keep(store, PREFIX + new KeptMap(store).read(name).version() + FORKED);
   }
 
   private void keep(RecordStore store, String folderName) {

@@ -17,7 +17,10 @@ class RivalLeadersTest {
   private Health poll(long second, String... leaders) {
     List<Standing> standings =
         Stream.of(leaders)
-            .map(name -> new Standing(name, true, Standing.LEADS, List.of(), List.of(), List.of()))
+            .map(
+                name ->
+                    new Standing(
+                        name, true, Standing.LEADS, List.of(), List.of(), List.of(), List.of()))
             .toList();
     rivals = rivals.after(standings, SECONDS.toNanos(second));
     return rivals.addTo(GREEN);
