@@ -21,6 +21,8 @@ Counting the catalog alone is not enough. Two sides that only take writes have e
 
 That still left a side that has all its servers, and evicts nobody, while the other declares them all lost and starts new ones. It passed for the other's past, and took its deletions. So a leader whose map is vouched for also counts once when a coordinator has been missing for 2 s.
 
+A [stale server under restored coordinators](bugs/stale-server-evicts-the-current-ones.md) can fork a group with no coordinator missing. That is prevented where it can be, and counted otherwise.
+
 | Also tried, on paper | What broke |
 |---|---|
 | Count every election, or every `declare-lost` | Restored coordinators elect a leader, and may need a `declare-lost`, before they hear the server that knows most |

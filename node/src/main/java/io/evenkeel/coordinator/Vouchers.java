@@ -66,6 +66,11 @@ final class Vouchers {
     return enough || map.get().isSpannedBy(id -> vouching.get(id) || conflicting.get(id));
   }
 
+  /** Whether the server has yet to vouch, and is not gone. */
+  boolean isUnheard(int server) {
+    return !vouching.get(server) && map.get().server(server).state() != ServerInfo.State.GONE;
+  }
+
   /** This leader lays the groups out, so nobody can know more. */
   void waive() {
     loop.requireInLoop();

@@ -182,9 +182,9 @@ public sealed interface Command {
   record Sign(long token, boolean missesCoordinator) implements Command {}
 
   /**
-   * The leader's note that it has begun to miss a coordinator, which may go on to lead a cluster of
-   * its own. The {@link CatalogHistory} counts it, so that this side never passes for that one's
-   * past.
+   * The leader's note that it goes on without a coordinator, or a server that it has not heard
+   * from. Either may be part of another cluster. The {@link CatalogHistory} counts it, so that this
+   * side never passes for that one's past.
    */
   @Since(CatalogHistory.LEVEL)
   record NoteAbsence() implements Command {}

@@ -141,6 +141,14 @@ final class GroupRules {
         .filter(group.owners()::contains)
         .forEach(server -> draft.put(draft.server(server).withFilling(true)));
     boolean writable = draft.machinesOf(servers) >= 2;
+    long replaced =
+        group.holders().stream()
+            .filter(id -> !servers.contains(id))
+            .filter(id -> !draft.server(id).live() || !group.members().contains(id))
+            .count();
+    if (writable && 2 * replaced >= group.holders().size()) {
+      draft.noteAbsence(); // Under an older map, those holders could go on by themselves.
+    }
     draft.put(
         new Group(
             group.id(),

@@ -7,10 +7,13 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapMerger;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,5 +146,65 @@ class ForkedMapTest extends RestorableCluster {
     rig.world.runFor(LONG.multipliedBy(2));
 
     assertThat(client.maps().current()).isEqualTo(rig.leadersMap());
+  }
+
+  /** Those servers are cut off, the rest go on without them and stop, and the map is put back. */
+  private ClusterMap restoreUnderStaleServers(List<Integer> stale, Runnable goOn) {
+    List<byte[]> backup = stores();
+    stale.forEach(server -> rig.world.isolate(servers.get(server).node().self()));
+    goOn.run();
+    ClusterMap kept = rig.leadersMap();
+    THREE.stream()
+        .filter(server -> !stale.contains(server))
+        .forEach(server -> servers.get(server).node().crash(false));
+    client.node().crash(false);
+    THREE.forEach(i -> restart(i, backup.get(i)));
+    rig.world.heal();
+    client = servers.get(stale.getFirst());
+    rig.world.runFor(LONG);
+    return kept;
+  }
+
+  /** Makes the runs of those servers the in-sync set of group 0. */
+  private Command keepingOnly(Integer... names) {
+    ClusterMap map = rig.leadersMap();
+    List<Replica> runs =
+        Stream.of(names).map(name -> map.serverNamed("server-" + name).replica()).toList();
+    return new Command.ChangeGroup(0, map.group(0).epoch(), runs.getFirst().server(), runs, false);
+  }
+
+  @Test
+  void aServerThatWasEvictedCannotEvictTheOthersUnderAnOlderMap() {
+    ClusterMap kept = restoreUnderStaleServers(List.of(2), () -> apply(keepingOnly(0, 1)));
+
+    for (Command eviction : List.of(keepingOnly(2), keepingOnly(2, 1))) {
+      assertThat(rig.await(client.coordinators().submit(eviction)))
+          .isInstanceOf(Outcome.Unknown.class);
+    }
+    rig.restart(0, kept);
+    rig.world.runFor(LONG);
+
+    assertThat(rig.leadersMap().group(0).inSync()).isEqualTo(kept.group(0).inSync());
+  }
+
+  @Test
+  void twoThatWereEvictedAndReplacedCanEvictTheThirdButThatIsAFork() {
+    ClusterMap kept =
+        restoreUnderStaleServers(
+            List.of(0, 1),
+            () -> {
+              apply(keepingOnly(2));
+              Rig.Follower added = rig.server(3);
+              int id = rig.leadersMap().servers().size();
+              rig.await("a new member", () -> rig.leadersMap().group(0).members().contains(id));
+              apply(keepingOnly(2, 3));
+              added.node().crash(false);
+            });
+
+    apply(keepingOnly(0, 1));
+    rig.restart(2, kept);
+    rig.world.runFor(LONG);
+
+    assertThat(forkedAt(rig.coordinators.leader())).containsExactly("server-2");
   }
 }
