@@ -141,12 +141,7 @@ final class GroupRules {
         .filter(group.owners()::contains)
         .forEach(server -> draft.put(draft.server(server).withFilling(true)));
     boolean writable = draft.machinesOf(servers) >= 2;
-    long replaced =
-        group.holders().stream()
-            .filter(id -> !servers.contains(id))
-            .filter(id -> !draft.server(id).live() || !group.members().contains(id))
-            .count();
-    if (writable && 2 * replaced >= group.holders().size()) {
+    if (writable && replacesMostHolders(group, servers)) {
       draft.noteAbsence(); // Under an older map, those holders could go on by themselves.
     }
     draft.put(
@@ -160,6 +155,13 @@ final class GroupRules {
             writable ? group.epoch() + 1 : group.holdersEpoch(),
             owners(group.owners(), group.members(), servers),
             group.generation()));
+  }
+
+  /** Holders that are all still members and up are only waiting their turn after a restart. */
+  private boolean replacesMostHolders(Group group, List<Integer> next) {
+    List<Integer> left = group.holders().stream().filter(id -> !next.contains(id)).toList();
+    return 2 * left.size() >= group.holders().size()
+        && left.stream().anyMatch(id -> !draft.server(id).live() || !group.members().contains(id));
   }
 
   private void checkEntering(Group group, Replica replica, boolean anyMayEnter) {
