@@ -51,12 +51,14 @@ The first step judged an update as a whole. That refused ordinary races, which t
 - **A confirmed noop.** A noop used to settle its id and read again, so it could still fail after the leader had seen it, and could not supersede. It is now a write that stores only stamps. One that loses more races than it has retries goes the old way, since a noop never gets a 409.
 
 Four indexes a second went to one id through two routers, evenly or at random, while a router or one of the three servers was paused for 0.4, 1.2 or 3 s.
-With the first step, 2 of 48 pauses had 429s. One was a stalled follower's, which the time of the commit has ended. The other was not traced, and may have met a change of leader.
+With the first step, 2 of 48 pauses had 429s. One was a stalled follower's, which the time of the commit has ended. The other was not traced.
+Now none of 50 did, though one write that had begun before its router's pause of 3 s got a 503. In the simulator, 2 of 500 pauses of a server still had 429s.
+In both, the leader woke, logged one router's write, and was replaced before the other router's earlier writes came.
 
 ## What is left
 
 - A late index gets a 429 after a later update, since the leader does not have that update's values to put on top.
-- A new leader refuses a late write until a later plain one has come to it. Followers could keep footprints too, but would need the old leader's clock as exactly as a leader has its routers'.
+- A new leader refuses a late write until a later plain one has come to it. Followers could keep footprints too. But time that the clock loses in a failover would then let a given-up write supersede its client's next, and a 429 is the lesser harm.
 - If the only later write came within 10 ms and 2% of the wait, and was committed at once, the late one gets a 429. Applying it or dropping it would each be wrong under some drift.
 - A given-up reindex, or deletion of an index, still takes later writes unless its router notices. Refusing them would mean that no index could be deleted under a feed.
-- Until the feature level is 17, updates name no fields, and new routers tell old leaders that every write is held up. Racing writes then get more 429s, and undo nothing.
+- Until the feature level is 17, nothing is superseded, updates name no fields, and new routers tell old leaders that every write is held up. Racing writes then get more 429s, and undo nothing.

@@ -9,7 +9,7 @@ Kind: lost data
 
 **Cause.** A request is dated by its head, so the line looked concurrent with the write. A single write's head names its id, but a bulk's says nothing of its lines.
 
-**Fix.** A bulk is superseded only by writes that were committed after its last byte came. Otherwise its late lines get a 429, as they did before.
+**Fix.** A bulk is superseded only by writes that were committed after its last byte came. Otherwise its late lines get a 429, as they did before. Messages of feature level 16 lack that date, so nothing is superseded until the level has risen.
 
 **Test.** `TwoRoutersIT.aStreamedBulksLineIsNotSupersededByAWriteThatItsClientHadSeen`.
 

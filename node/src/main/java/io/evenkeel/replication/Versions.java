@@ -102,7 +102,7 @@ public final class Versions {
         : new Receipt.Item(fate, stored.version(), stored.seqNo(), stored.term());
   }
 
-  /** The fate of a write that later ones have replaced. Earlier releases read it as applied. */
+  /** The fate of a write that later ones have replaced. */
   public static Receipt.Item superseded(WriteOp op, Listing stored) {
     Receipt.Fate fate = op.source() == null ? Receipt.Fate.DELETED : Receipt.Fate.UPDATED;
     return new Receipt.Item(fate, stored.version(), NO_SEQ_NO, stored.term());

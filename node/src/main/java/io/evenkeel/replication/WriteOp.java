@@ -38,7 +38,8 @@ public record WriteOp(
    * @param yieldsIfHeldUp only for feature level 16, whose routers say with it alone that an update
    *     with retries yields
    * @param waited unused, but part of the layout of feature level 16
-   * @param doubtNanos see {@link Arrived}
+   * @param doubtNanos see {@link Arrived}. It is unknown at feature level 16, so nothing is
+   *     superseded there
    * @param fields those that it sets, if the write comes from an update
    */
   public record Arrival(
@@ -47,11 +48,10 @@ public record WriteOp(
       long heldNanos,
       @Since(16) Boolean yieldsIfHeldUp,
       @Since(16) Boolean waited,
-      @Since(17) Long doubtNanos,
+      @Since(17) @Nullable Long doubtNanos,
       @Since(17) @Nullable Fields fields) {
     public Arrival {
       yields |= yieldsIfHeldUp;
-      doubtNanos = Objects.requireNonNullElse(doubtNanos, 0L);
     }
 
     public Arrival(long nanos, boolean yields, long heldNanos) {
@@ -73,17 +73,12 @@ public record WriteOp(
     }
 
     public Arrived request() {
-      return new Arrived(nanos, heldNanos, doubtNanos);
+      return new Arrived(nanos, heldNanos, Objects.requireNonNull(doubtNanos));
     }
 
     /** When its client may have made it, if the router kept that waiting. */
     public long earliestNanos() {
       return nanos - heldNanos;
-    }
-
-    /** By when it had come, to within the kernel's tick. */
-    public long latestNanos() {
-      return nanos + doubtNanos;
     }
   }
 

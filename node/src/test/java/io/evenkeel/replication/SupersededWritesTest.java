@@ -12,6 +12,7 @@ import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.store.Listing;
+import io.evenkeel.wire.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -343,6 +344,15 @@ class SupersededWritesTest {
 
     assertThat(told).isNotEmpty().allMatch(nanos -> nanos - request.nanos() > 0);
     assertThat(request.yieldsIfHeldUp()).isTrue();
+  }
+
+  @Test
+  void aRequestAtThatLevelIsNotSupersededSinceItMayHaveBeenStreamed() {
+    Codec<Arrival> codec = Codec.of(Arrival.class);
+    Arrival slow = codec.decode(codec.encodeAfter(new byte[0], cameJustNow(), 16), 16);
+    written(other(rig.op("a", "later").arrived(now(rig.otherRouter))));
+
+    assertThat(rig.write(rig.op("a", "slow").arrived(slow))).isEqualTo(WriteErrors.LATE);
   }
 
   @Test

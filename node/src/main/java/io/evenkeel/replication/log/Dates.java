@@ -92,8 +92,10 @@ record Dates(
     long lead =
         (sameRouter ? other.routerNanos() - came : other.likely() - ifSent(sentAbout, came))
             - other.heldNanos();
-    return (sameRouter && lead - request.doubtNanos() > ARRIVAL_TICK)
-        || (lead > 0 && latest(request.latestNanos()) + ARRIVAL_TICK < committedAt);
+    Long doubt = request.doubtNanos();
+    return doubt != null
+        && ((sameRouter && lead - doubt > ARRIVAL_TICK)
+            || (lead > 0 && latest(came + doubt) + ARRIVAL_TICK < committedAt));
   }
 
   /** Any request that this one must give way to came after this time. */
