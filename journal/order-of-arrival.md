@@ -52,7 +52,7 @@ The first step judged an update as a whole. That refused ordinary races, which t
 
 Four indexes a second went to one id through two routers, evenly or at random, while a router or one of the three servers was paused for 0.4, 1.2 or 3 s.
 With the first step, 2 of 48 pauses had 429s. One was a stalled follower's, which the time of the commit has ended. The other was not traced.
-Now none of 50 did, though one write that had begun before its router's pause of 3 s got a 503. In the simulator, 2 of 500 pauses of a server still had 429s.
+Now none of 54 did, though one write that had begun before its router's pause of 3 s got a 503. In the simulator, 2 of 500 pauses of a server still had 429s.
 In both, the leader woke, logged one router's write, and was replaced before the other router's earlier writes came.
 
 ## What is left
