@@ -2,12 +2,14 @@ package io.evenkeel.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +43,38 @@ class CoordinatorsIT {
           .orThrow();
       assertThat(cluster.send("GET", "/jobs/_mapping", "").text()).contains("title", "pay");
     }
+  }
+
+  @Test
+  void aServerThatAnOldMapTookInJoinsAsANewOneOnceItsLossIsKnownAgain() throws Exception {
+    try (TestCluster cluster = TestCluster.start(3, 1)) {
+      LocalCluster local = cluster.local();
+      cluster.send("PUT", "/jobs/_doc/1", "{}").orThrow();
+      var old = new ArrayList<byte[]>();
+      for (int i = 0; i < 3; i++) {
+        old.add(Files.readAllBytes(storeOf(local, i)));
+      }
+      local.node("server-0").kill();
+      assertThat(Wait.until(LIMIT, () -> cluster.send("PUT", "/jobs/_doc/2", "{}").ok())).isTrue();
+      cluster.send("POST", "/_evenkeel/lost/server-0", "").orThrow();
+      cluster.send("PUT", "/later", "").orThrow();
+      local.killAll();
+      for (int i = 0; i < 3; i++) {
+        Files.write(storeOf(local, i), old.get(i));
+        local.start(RaftMember.name(i));
+      }
+      List.of("router-0", "server-0").forEach(local::start);
+      assertThat(Wait.until(LIMIT, () -> health(cluster).contains("Down: server-"))).isTrue();
+
+      List.of("server-1", "server-2").forEach(local::start);
+
+      local.awaitHealth("green", LIMIT);
+      assertThat(cluster.send("GET", "/jobs/_doc/2", "").status()).isEqualTo(200);
+    }
+  }
+
+  private static String health(TestCluster cluster) {
+    return cluster.send("GET", "/_cluster/health", "").text();
   }
 
   private static Path storeOf(LocalCluster local, int coordinator) {

@@ -194,8 +194,15 @@ public final class ServerNode implements AutoCloseable {
     maps.subscribe(
         Runnable::run,
         map -> {
-          if (map.server(self.server()).state() == ServerInfo.State.GONE && !gone.getAndSet(true)) {
+          ServerInfo entry = map.server(self.server());
+          if (entry.state() != ServerInfo.State.GONE || gone.getAndSet(true)) {
+            return;
+          }
+          if (entry.bootId() == self.bootId()) {
             Thread.ofPlatform().name("leftovers").daemon().start(this::rejoinIfNeeded);
+          } else {
+            // An old map gave this run a number that had been given up. The next run gets another.
+            fail(new StoreException("it was drained or declared lost before it started", null));
           }
         });
   }
