@@ -1,6 +1,6 @@
 # One round from a clone hid all the original's later writes
 
-Status: fixed
+Status: open
 Kind: lost data
 
 **Found by** a tester of backups.

@@ -52,9 +52,6 @@ public record Branching(SnapshotParts parts, Archive archive) {
       if (known.isEmpty()) {
         continue;
       }
-      if (dropsRoundsOfCopy(branch)) {
-        return join();
-      }
       if (isRecent(branch.beganMillis()) && ranOn(branches.before(branch.number(), map))) {
         LOG.warn("A copy of this cluster has begun a branch in its repository, which is set aside");
         newest.forEach(each -> each.setAside(archive.blobs()));
@@ -130,30 +127,6 @@ public record Branching(SnapshotParts parts, Archive archive) {
     return !labels.isEmpty()
         && labels.stream()
             .allMatch(each -> parts.witnesses().livedMillis(each) >= lastMillisOf(each));
-  }
-
-  /**
-   * A copy that starts between two rounds knows the newest file too, and goes on in the branch. Its
-   * rounds are those after the last of this cluster's, if this one has run on and every group of
-   * the other has restarted. Returns whether there were any.
-   */
-  private boolean dropsRoundsOfCopy(Branch branch) {
-    long livedMillis = parts.witnesses().livedMillis(branch);
-    if (fileTimes(branch).noneMatch(millis -> millis == livedMillis)) {
-      return false;
-    }
-    var log = new Log(archive.blobs());
-    List<String> later =
-        roundsOf(branch).filter(round -> Log.millisOf(round) > livedMillis).toList();
-    if (later.isEmpty()
-        || !isRecent(Log.millisOf(later.getFirst()))
-        || !log.read(later.getFirst()).followsRestart()) {
-      return false;
-    }
-    LOG.warn(
-        "A copy of this cluster has added {} rounds to its log, which are dropped", later.size());
-    later.reversed().forEach(archive.blobs()::delete);
-    return true;
   }
 
   private void refuseIfOwn(Branch rival) {

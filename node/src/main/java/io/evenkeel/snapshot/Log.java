@@ -112,13 +112,6 @@ public record Log(Blobs blobs) {
       return parts.stream().anyMatch(part -> part.index.isOf(cluster));
     }
 
-    /** Whether every group has had a new epoch since the round before. */
-    public boolean followsRestart() {
-      return parts.stream()
-          .flatMap(part -> part.stretches.stream())
-          .allMatch(stretch -> stretch.from().epoch() < stretch.to().epoch());
-    }
-
     /** Whether its end can be restored. That of a scan cannot, until another round follows. */
     public boolean endsExactly() {
       return parts.stream().allMatch(part -> part.blurredUntilMillis() <= part.throughMillis());

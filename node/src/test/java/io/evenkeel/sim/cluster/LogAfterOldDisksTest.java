@@ -14,6 +14,7 @@ import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -482,6 +483,7 @@ class LogAfterOldDisksTest {
   }
 
   @Test
+  @KnownBug(value = "clone-hides-the-originals-writes", failsAt = "but could not find")
   void aRoundThatACopyAddsToTheBranchHidesNoLaterWrite() {
     play(
         run -> {
