@@ -31,14 +31,15 @@ final class CsvRows {
   /** How many rows the first is compared with, to tell whether it is the headings. */
   private static final int SAMPLE_ROWS = 50;
 
-  private record Line(long number, List<String> written) {
+  /** {@code none} is how a cell with no value is written. */
+  private record Line(long number, List<String> written, String none) {
     List<String> cells() {
       return cells(UnaryOperator.identity());
     }
 
     List<String> cells(UnaryOperator<String> spelling) {
       return written.stream()
-          .map(cell -> cell.strip().equals(NULL) ? "" : spelling.apply(cell).strip())
+          .map(cell -> cell.strip().equals(none) ? "" : spelling.apply(cell).strip())
           .toList();
     }
   }
@@ -71,11 +72,11 @@ final class CsvRows {
     var quoting = new Quoting(separator, names.size());
     sink.accept(new FileRow.Columns(shape.columns(), names, separator));
     long line = skipped + 1;
-    try (CSVParser parser = format.parse(escapes ? new RareEscapes(text) : text)) {
+    try (CSVParser parser = format.parse(escapes ? new RareEscapes(text, separator) : text)) {
       for (CSVRecord record : parser) {
         long next = skipped + parser.getCurrentLineNumber() + 1;
-        var row = new Line(line, record.toList());
-        if (!row.written().stream().allMatch(cell -> cell.isBlank() || cell.equals(NULL))) {
+        var row = new Line(line, record.toList(), escapes ? RareEscapes.NULL : NULL);
+        if (!row.written().stream().allMatch(cell -> cell.isBlank() || cell.equals(row.none()))) {
           // An escaped line break has swallowed no row.
           if (!escapes || next > line + 1) {
             quoting.add(line, row.written());

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -12,7 +13,9 @@ import java.util.function.Consumer;
 /**
  * Passes a JSON file's rows on, but reports an object that is about the feed, such as its terms of
  * use. An object is surely a listing if it has an id or a title, or half of its keys are those of
- * the one before or after it. Any other is a notice if such listings lack most of its keys.
+ * the one before or after it. Any other is a notice if such listings lack most of its keys. So is
+ * the first or last object, if it lacks an id or a title that all the others have, and has several
+ * keys besides that none of them has.
  */
 final class Notices implements Consumer<FileRow> {
   /** How many later rows the first is compared with. */
@@ -25,6 +28,11 @@ final class Notices implements Consumer<FileRow> {
   /** Matching a name is slow, and keys repeat. */
   private final Map<String, Boolean> identifies = new HashMap<>();
 
+  /** How many of the objects so far have each key. */
+  private final Map<String, Long> uses = new HashMap<>();
+
+  private long objects;
+  private long passed;
   private Set<String> previous = Set.of();
 
   Notices(Consumer<FileRow> sink) {
@@ -38,6 +46,8 @@ final class Notices implements Consumer<FileRow> {
       if (listing.id() != null || keys.stream().anyMatch(this::identifies)) {
         listingKeys.addAll(keys);
       }
+      keys.forEach(key -> uses.merge(key, 1L, Long::sum));
+      objects++;
       learn(keys, previous);
       previous = keys;
     }
@@ -64,13 +74,32 @@ final class Notices implements Consumer<FileRow> {
   }
 
   private void passOn(FileRow row) {
-    sink.accept(
-        row instanceof FileRow.Listing listing && isNotice(listing)
-            ? new FileRow.Unreadable(
-                listing.line(),
-                "it has no id or title, and keys unlike the listings' (%s), so it looks like a notice; remove it from the file"
-                    .formatted(Quote.all(keys(listing))))
-            : row);
+    if (row instanceof FileRow.Listing listing) {
+      boolean atAnEnd = ++passed == 1 || passed == objects;
+      if (isNotice(listing) || (atAnEnd && standsApart(listing))) {
+        String why =
+            "it lacks an id or a title, and has keys unlike the listings' (%s), so it looks like a notice; remove it from the file";
+        sink.accept(
+            new FileRow.Unreadable(listing.line(), why.formatted(Quote.all(keys(listing)))));
+        return;
+      }
+    }
+    sink.accept(row);
+  }
+
+  private boolean standsApart(FileRow.Listing row) {
+    Set<String> keys = keys(row);
+    List<String> others = keys.stream().filter(key -> !identifies(key)).toList();
+    return row.id() == null
+        && objects > 2
+        && others.size() > 1
+        && others.stream().allMatch(key -> uses.getOrDefault(key, 0L) == 1)
+        && uses.entrySet().stream()
+            .anyMatch(
+                use ->
+                    use.getValue() == objects - 1
+                        && !keys.contains(use.getKey())
+                        && identifies(use.getKey()));
   }
 
   private boolean isNotice(FileRow.Listing row) {

@@ -35,6 +35,11 @@ class BackslashesTest {
   }
 
   @Test
+  void aTextThatLooksLikeNoValueIsKept() throws IOException {
+    assertThat(texts(DUMP + "2|//N|1\n3|/N|1\n4|a/Nb|1\n", true)).endsWith("\\N", "", "a\\Nb");
+  }
+
+  @Test
   void aBackslashMayGuardARealTabOrLineBreak() throws IOException {
     assertThat(texts(DUMP + "2|a/\nb/|c|1\n3|d|2\n", null)).containsExactly("Cook", "a\nb\tc", "d");
   }

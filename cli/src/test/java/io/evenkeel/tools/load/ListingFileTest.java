@@ -21,6 +21,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ListingFileTest {
@@ -305,9 +306,25 @@ class ListingFileTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"'id':0|[%1$s,%2$s,%2$s]", "'title':'Terms'|[%2$s,%2$s,%1$s]"})
+  void soIsOneAtAnEndThatHasOnlyAnIdOrOnlyATitle(String key, String list) throws IOException {
+    String notice = "{%s,'updated':1,'legal':'Name this board'}".formatted(key);
+    var sample = Sample.read(folder, json(list.formatted(notice, "{'id':1,'title':'Cook'}")));
+
+    assertThat(sample.rows()).filteredOn(row -> row.contains("looks like a notice")).hasSize(1);
+    assertThat(sample.types()).doesNotContainKeys("updated", "legal");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "{'a':1}\n{'b':2}",
+        "{'id':1,'title':'Cook','a':1,'b':2}\n{'id':2,'title':'Vet'}\n{'id':3,'title':'Vet'}",
+        "{'id':1,'title':'Cook'}\n{'title':'Vet','a':1,'b':2}\n{'id':3,'title':'Vet'}",
+        "{'title':'Cook','a':1,'b':2}\n{'id':2,'title':'Vet','a':1}\n{'id':3,'title':'Vet'}",
         "{'city':'York'}\n{'title':'Cook'}\n{'title':'Vet','city':'Ely'}",
         "{'title':'Cook'}\n{'titel':'Koch'}\n{'titel':'Pfleger'}",
         "{'title':'Cook'}\n{'title':'Vet'}\n{'job_id':7,'text':'Porter'}",

@@ -53,6 +53,12 @@ final class Reminders {
     }
   }
 
+  /** After a fork, a server would take the other side's commits for its own lost writes. */
+  void forgetAll() {
+    loop.requireInLoop();
+    runs.clear();
+  }
+
   /** Any thread may ask. */
   boolean hasAnyFor(Address server) {
     return runs.containsKey(server);

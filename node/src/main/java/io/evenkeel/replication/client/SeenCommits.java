@@ -27,10 +27,12 @@ final class SeenCommits {
 
   private final Loop loop;
   private final MapSource maps;
+  private final Runnable onFork;
   private final Map<Range, LogPosition> seen = new LinkedHashMap<>();
   private ClusterMap followed = ClusterMap.EMPTY;
 
-  SeenCommits(Loop loop, Calls calls, MapSource maps) {
+  SeenCommits(Loop loop, Calls calls, MapSource maps, Runnable onFork) {
+    this.onFork = onFork;
     this.loop = loop;
     this.maps = maps;
     calls.serve(Probe.AskCommits.class, loop, ask -> completedFuture(answer(ask)));
@@ -41,6 +43,7 @@ final class SeenCommits {
     if (!Objects.equals(CatalogHistory.endOf(followed), CatalogHistory.endOf(map))
         && CatalogHistory.haveForked(followed, map)) {
       seen.clear();
+      onFork.run();
     }
     followed = map;
   }

@@ -118,8 +118,8 @@ final class WriteSender {
   private volatile boolean swamped;
 
   WriteSender(Loop loop, DetourNetwork network, Calls calls, MapSource maps) {
-    commits = new SeenCommits(loop, calls, maps);
     reminders = new Reminders(loop, calls, maps);
+    commits = new SeenCommits(loop, calls, maps, reminders::forgetAll);
     network.setGate(new Quarantine(loop, network, reminders));
     this.loop = loop;
     this.network = network;

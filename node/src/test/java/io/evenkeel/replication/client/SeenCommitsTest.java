@@ -24,7 +24,9 @@ class SeenCommitsTest {
   private final SimNode router = world.boot(new Address("router", 1));
   private final SimNode coordinator = world.boot(new Address("coordinator", 1));
   private final Maps maps = new Maps();
-  private final SeenCommits seen = new SeenCommits(router, router.calls(), maps);
+  private final Reminders reminders = new Reminders(router, router.calls(), maps);
+  private final SeenCommits seen =
+      new SeenCommits(router, router.calls(), maps, reminders::forgetAll);
 
   private final class Maps extends MapHistory {
     Maps() {
@@ -46,13 +48,17 @@ class SeenCommitsTest {
     ClusterMap base = after(example, example.raising(17));
     maps.take(after(base, new Command.SetEntry("near", null, "1")));
     router.execute(() -> seen.note(COMMIT, 0));
+    router.execute(() -> reminders.note(COMMIT));
+    Address member = example.server(example.group(0).leader()).address();
 
     maps.take(base);
     maps.take(after(base, new Command.SetEntry("restored", null, "1")));
     assertThat(told()).containsExactly(COMMIT);
+    assertThat(reminders.hasAnyFor(member)).isTrue();
 
     maps.take(after(base, new Command.SetEntry("far", null, "1")));
     assertThat(told()).isEmpty();
+    assertThat(reminders.hasAnyFor(member)).isFalse();
   }
 
   private List<LogPosition> told() {
