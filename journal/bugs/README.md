@@ -226,7 +226,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`latest` names a moment, and gives an index that had been replaced by then](latest-undoes-a-repair.md) | Fixed |
 | [`load` doubled an edited row, and let a hit replace another index's](load-doubles-an-edited-row.md) | Fixed |
 | [`load` dropped a dump's text `\N`, and loaded a notice that had an id](load-drops-a-text-and-keeps-a-notice.md) | Fixed |
-| [A router reminded servers of the other side of a fork](reminders-outlive-a-fork.md) | Fixed |
 | [`load` reported success although servers had not confirmed its refresh](load-ignores-its-refresh.md) | Fixed |
 | [`load` misread escapes, codes, zones, calendars and notices](load-misreads-escapes-codes-and-dates.md) | Fixed |
 | [`load` misread a few odd numbers](load-misreads-odd-numbers.md) | Fixed |
@@ -467,6 +466,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [A router reminded servers of the other side of a fork](reminders-outlive-a-fork.md) | Fixed |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Open |

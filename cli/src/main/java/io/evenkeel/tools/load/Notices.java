@@ -78,9 +78,9 @@ final class Notices implements Consumer<FileRow> {
       boolean atAnEnd = ++passed == 1 || passed == objects;
       if (isNotice(listing) || (atAnEnd && standsApart(listing))) {
         String why =
-            "it lacks an id or a title, and has keys unlike the listings' (%s), so it looks like a notice; remove it from the file";
-        sink.accept(
-            new FileRow.Unreadable(listing.line(), why.formatted(Quote.all(keys(listing)))));
+            "it lacks an id or a title, and has keys unlike the listings' (%s), so it looks like a notice; remove it from the file"
+                .formatted(Quote.all(keys(listing)));
+        sink.accept(new FileRow.Unreadable(listing.line(), why));
         return;
       }
     }
