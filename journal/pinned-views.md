@@ -33,6 +33,7 @@ A member that was away can replay the log without a pin. Sending pins with the l
 | A failed disk takes no edits, so it needs no pin | The other members took them. | Only a group whose disks are all out of room goes without. |
 | Peers can merge lifetimes by taking the longest | Late word revived a sixth of the finished scrolls. | The latest turn decides. |
 | A cursor that goes back can forget all places | A retry and the next page undid each other's work for good. | Places are forgotten only behind all recent pages. |
+| A view can go soon after its last hit | The closing, empty page still searched it, and a slow client got a 404. | That page uses no view. |
 
 ## Cost
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.map.Checkpoint;
 import io.evenkeel.pinned.Views;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.SearchResult;
@@ -52,18 +53,16 @@ record PinnedCursor(
 
   @Override
   public SearchResult next() {
+    if (state.path("left").asLong() <= 0) { // The closing page needs no view.
+      return matches.page(null, weights, each -> each.withPlan(each.plan().within(Node.NONE)));
+    }
     Checkpoint start = keeper.readStart(state.path("start").asText());
     Checkpoint seal = plus(keeper.readStart(state.path("seal").asText()), 1, start);
-    boolean unfinished = state.path("left").asLong() > 0;
     var view =
         new PinnedView(
-            state.path("view").asLong(),
-            start,
-            seal,
-            state.path("turn").asLong(),
-            unfinished ? keepMillis() : 0);
+            state.path("view").asLong(), start, seal, state.path("turn").asLong(), keepMillis());
     SearchResult page = views().search(() -> search(view), client);
-    if (!pass(page) && unfinished) {
+    if (!pass(page)) {
       views().keep(matches.index().id(), view.keptFor(0)); // Its grace is enough for a retry.
     }
     return page;

@@ -150,6 +150,21 @@ class PinnedViewsTest {
   }
 
   @Test
+  void aClientMayDwellOnTheLastPage() {
+    play(
+        () -> {
+          JsonNode page = begin("30m");
+          for (int hits = 10; hits < LISTINGS; hits += 10) {
+            page = next(page).json();
+          }
+          edit();
+          run.pass(GRACE_SECONDS + 30);
+
+          assertThat(run.ok("POST", "/_search/scroll", idOf(page)).at("/hits/hits")).isEmpty();
+        });
+  }
+
+  @Test
   void aPauseOfEveryServerEndsNoScroll() {
     play(
         () -> {
