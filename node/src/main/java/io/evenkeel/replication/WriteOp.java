@@ -51,6 +51,8 @@ public record WriteOp(
       @Since(17) @Nullable Long doubtNanos,
       @Since(17) @Nullable Fields fields) {
     public Arrival {
+      yieldsIfHeldUp = Objects.requireNonNullElse(yieldsIfHeldUp, yields);
+      waited = Boolean.TRUE.equals(waited);
       yields |= yieldsIfHeldUp;
     }
 
