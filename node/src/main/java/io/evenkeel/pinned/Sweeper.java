@@ -2,6 +2,7 @@ package io.evenkeel.pinned;
 
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.store.PinnedVersions;
+import io.evenkeel.store.StoreException;
 import java.util.ArrayDeque;
 
 /** Deletes the versions that only ended views needed, a little at a time. Confined to a loop. */
@@ -31,8 +32,12 @@ final class Sweeper {
       }
     }
     for (long read = 0; read < BYTES_PER_STEP && !round.isEmpty(); read += BYTES_PER_BATCH) {
-      if (!round.getFirst().step(BYTES_PER_BATCH)) {
-        round.removeFirst();
+      try {
+        if (!round.getFirst().step(BYTES_PER_BATCH)) {
+          round.removeFirst();
+        }
+      } catch (StoreException _) {
+        round.clear(); // The store reports its own failure, and is swept once it is open again.
       }
     }
   }

@@ -95,9 +95,7 @@ final class ViewKeeper {
   }
 
   private CompletableFuture<ViewOpened> open(OpenView ask) {
-    if (!lifetimes.has(ask.view())) {
-      makeRoom();
-    }
+    makeRoomFor(ask.view());
     lifetimes.use(ask.view(), 0, OPENING_MILLIS);
     List<Integer> groups = groups();
     for (int group : groups) {
@@ -126,9 +124,9 @@ final class ViewKeeper {
   }
 
   /** Views that have only their grace left make way for a new one. */
-  private void makeRoom() {
+  private void makeRoomFor(long view) {
     int excess = lifetimes.count() + 1 - MOST_VIEWS;
-    if (excess <= 0) {
+    if (excess <= 0 || lifetimes.has(view)) {
       return;
     }
     List<Long> spent = lifetimes.spent().stream().limit(excess).toList();
@@ -171,6 +169,7 @@ final class ViewKeeper {
     if (why != null) {
       throw ViewErrors.ended(why);
     }
+    makeRoomFor(view.id());
     Checkpoint seal = view.seal();
     boolean latest =
         lifetimes.use(view.id(), view.turn(), seal == null ? OPENING_MILLIS : view.keepMillis());

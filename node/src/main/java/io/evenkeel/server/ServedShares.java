@@ -9,6 +9,9 @@ import io.evenkeel.pinned.PinnedSearch;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.store.StoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 
 /** A server's indexes as the fan-out sees them. */
@@ -31,7 +34,11 @@ final class ServedShares implements ShareIndex {
     @Override
     public void search(Plan plan, AnswerWriter answer) {
       if (plan.postFilter() instanceof Node.Pinned) {
-        pinned.search(view, indexId, asOf, plan, answer);
+        try {
+          pinned.search(view, indexId, asOf, plan, answer);
+        } catch (StoreException e) {
+          throw new UncheckedIOException(new IOException(e)); // So that its neighbours cover.
+        }
       } else {
         view.search(plan, answer);
       }

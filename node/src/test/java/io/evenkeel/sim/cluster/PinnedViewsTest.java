@@ -241,6 +241,8 @@ class PinnedViewsTest {
   void onlySoManyScrollsAreOpenAndFinishedOnesMakeWay() {
     play(
         () -> {
+          JsonNode expired = begin("1s");
+          run.pass(GRACE_SECONDS + 10);
           JsonNode first = begin("1h");
           IntStream.range(1, 2000)
               .forEach(
@@ -251,6 +253,7 @@ class PinnedViewsTest {
                   });
           assertThat(run.send("GET", "/ads/_search?scroll=1h", "").toString())
               .contains("429", "at most 2000 scrolls");
+          assertThat(next(expired).status()).isEqualTo(429);
 
           assertThat(readOn(first)).isEqualTo(ALL);
           assertThat(run.send("GET", "/ads/_search?scroll=1h", "").status()).isEqualTo(200);
