@@ -290,7 +290,23 @@ class SupersededWritesTest {
   }
 
   @Test
-  void norThoughItsRouterDatedItTooEarly() {
+  void aRequestThatWasInTimeToDeleteAListingPutsItBackHoweverItsDateDrifts() {
+    rig.node(rig.router).driftClock(0.019);
+    rig.put("b", "for new readings");
+    Arrival request = now(rig.router);
+    Arrival rival = now(rig.otherRouter);
+    written(
+        other(
+            rig.op("a", "simultaneous")
+                .arrived(new Arrival(rival.nanos() + 5 * Timing.MILLI, true))));
+    written(rig.write(WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE).arrived(request)));
+    rig.run(2);
+
+    written(rig.write(rig.op("a", "back").arrived(request)));
+  }
+
+  @Test
+  void aWriteIsNotSupersededThoughItsRouterDatedItTooEarly() {
     long dated = cameJustNow().nanos();
     written(other(rig.op("a", "seen").arrived(now(rig.otherRouter))));
     Arrival next = Arrival.of(new Arrived(dated, 0, rig.nowNanos(rig.router) - dated), true);
