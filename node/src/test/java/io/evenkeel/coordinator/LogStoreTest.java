@@ -96,6 +96,16 @@ class LogStoreTest {
     assertThat(Hashes.of(layout)).as(layout).isEqualTo(664332768771444238L);
   }
 
+  /** Until a format is released, its number here may be renewed. */
+  @Test
+  void theRecordsChangeOnlyWithTheFormatNumber() {
+    String layout = RecordFile.CODEC.describe();
+
+    assertThat(RecordFile.FORMAT + ":" + Hashes.of(layout))
+        .as(layout)
+        .isEqualTo("17:-8668640111540698573");
+  }
+
   @Test
   void theFormatRisesWithTheFeatureLevelAndNeverFalls() {
     var level = new FeatureLevel(16, 17);

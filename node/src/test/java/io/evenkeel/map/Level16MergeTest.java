@@ -31,17 +31,33 @@ class Level16MergeTest {
   }
 
   @Test
-  void aMapCoversAllItsAncestorsThoughItForgetsOldChanges() {
+  void aMapCoversAllItsAncestorsThoughItForgetsOldRemovals() {
+    var random = new Random(1);
+    var maps = new ArrayList<>(List.of(MapChanges.startAt(16)));
+    for (int i = 0; i < 2_000; i++) {
+      maps.add(LEADER.set(maps.getLast(), "job-" + i, "running"));
+      maps.add(LEADER.set(maps.getLast(), "job-" + (i - 5), null));
+      String template = "template-" + random.nextInt(50);
+      maps.add(LEADER.set(maps.getLast(), template, random.nextBoolean() ? null : "v" + i));
+    }
+
+    assertTheLastCoversAllWithin(maps, 8_000);
+  }
+
+  @Test
+  void andOldChangesOfAliases() {
     var random = new Random(1);
     var maps = new ArrayList<>(List.of(START));
     for (int i = 0; i < 1_000; i++) {
-      maps.add(LEADER.set(maps.getLast(), "job-" + i, "running"));
-      maps.add(LEADER.set(maps.getLast(), "job-" + (i - 5), null));
       maps.add(LEADER.alias(maps.getLast(), "alias-" + random.nextInt(500)));
     }
 
+    assertTheLastCoversAllWithin(maps, 8_000);
+  }
+
+  private static void assertTheLastCoversAllWithin(List<ClusterMap> maps, int characters) {
     assertThat(maps).allMatch(each -> MapMerger.covers(maps.getLast(), each));
-    assertThat(maps.getLast().registry().toString().length()).isLessThan(16_000);
+    assertThat(maps.getLast().registry().toString().length()).isLessThan(characters);
   }
 
   private static ClusterMap changed(ClusterMap start, int times, Random random) {

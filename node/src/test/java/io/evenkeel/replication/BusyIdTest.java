@@ -133,6 +133,24 @@ class BusyIdTest {
   }
 
   @Test
+  void norIfAStillLaterEditHasPassedBoth() {
+    rig.put("a", "first");
+    rig.run(1);
+    WriteOp delete = WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE);
+    var replacing = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
+    rig.run(0.05);
+    var deleting = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
+    rig.run(0.05);
+    var editing = new WriteOp.Arrival(rig.nowNanos(rig.router), true);
+    written(rig.write(rig.op("a", "edited").arrived(editing)));
+
+    superseded(rig.write(delete.arrived(replacing)));
+    superseded(rig.write(delete.arrived(deleting)));
+    superseded(rig.write(rig.op("a", "back").arrived(replacing)));
+    assertThat(rig.get("a")).isEqualTo("edited");
+  }
+
+  @Test
   void aRequestsWritesToOneIdAreJudgedInTheirOrder() {
     written(rig.write(versioned(1)));
     List<WriteResult> results =

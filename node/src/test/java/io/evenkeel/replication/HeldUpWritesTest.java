@@ -113,6 +113,18 @@ class HeldUpWritesTest {
   }
 
   @Test
+  void anEditThatSpansSuchARestartUndoesNothingAndIsNotSuperseded() {
+    rig.run(60);
+    List<WriteOp> edits = arrivedEdits();
+    rig.run(0.3);
+    written(write(rig.otherRouter, rig.op("a", "newer")));
+    rig.restartAll(5);
+
+    assertThat(rig.await(rig.router.write(edits))).containsOnly(WriteErrors.LATE);
+    assertThat(Stream.of("a", "b").map(rig::get)).containsExactly("newer", "first");
+  }
+
+  @Test
   void norAListingThatCameOnceTheyHadStarted() {
     List.of(0, 1, 2).forEach(rig::losePower);
     rig.run(1);
@@ -154,6 +166,23 @@ class HeldUpWritesTest {
         .containsOnly(WriteErrors.LATE);
     assertThat(rig.get("a")).isEqualTo("newer");
     assertThat(rig.get("b")).isEqualTo("edited");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5_000})
+  void aSupersededWriteLetsNoLaterOneOfItsRequestThrough(int between) {
+    WriteOp.Arrival request = now(rig.router);
+    var bulk = new ArrayList<>(List.of(delete("a").arrived(request)));
+    IntStream.range(0, between).forEach(n -> bulk.add(rig.op("n" + n, "text").arrived(request)));
+    rig.run(0.3);
+    written(write(rig.otherRouter, rig.op("a", "newer")));
+    bulk.add(rig.update("a", "merged", "{'pay': 1}", request));
+    bulk.add(rig.op("b", "edited").arrived(request));
+
+    List<WriteResult> results = rig.await(rig.router.write(bulk));
+
+    List.of(results.getFirst(), results.get(between + 1)).forEach(Rig::superseded);
+    assertThat(Stream.of("a", "b").map(rig::get)).containsExactly("newer", "edited");
   }
 
   @Test

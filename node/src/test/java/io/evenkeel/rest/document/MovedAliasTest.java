@@ -50,6 +50,24 @@ class MovedAliasTest {
     assertThat(cluster.index("old").definition()).doesNotContain("pay");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 201", "true, 429"})
+  void theIndexThatTheAliasLeftDuringTheWaitForAFieldIsAsked(boolean writtenLater, int status) {
+    cluster.onCoordinating(
+        () -> {
+          cluster.onCoordinating(() -> {});
+          if (writtenLater) {
+            cluster.writeLater("old", "1");
+          }
+          moveAlias();
+        });
+
+    assertThat(cluster.apply(List.of(put("jobs", "{\"a\":1}"))).getFirst().status())
+        .isEqualTo(status);
+    assertThat(cluster.asked()).contains(Condition.MOVED);
+    assertThat(applied).isEqualTo(writtenLater ? List.of() : List.of("new {\"a\":1}"));
+  }
+
   @Test
   void aBulkOfTwoNamesDoesNotCreateTheIndexThatTheAliasHasJustLeft() {
     afterAWrite =

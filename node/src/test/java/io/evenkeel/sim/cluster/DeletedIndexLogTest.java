@@ -33,28 +33,27 @@ class DeletedIndexLogTest {
   @ParameterizedTest
   @EnumSource
   void lastWritesAreShippedByARouterThatNeverSawTheIndex(LastRound last) {
-    new Deletion("10s", run -> run.takeOver(last)).run();
+    assertRestored("10s", run -> run.takeOver(last));
   }
 
   @Test
   void lastWritesAreShippedThoughEveryServerIsReplacedWithinAnInterval() {
-    new Deletion("1m", run -> run.replaceServers(List.of())).run();
+    assertRestored("1m", run -> run.replaceServers(List.of()));
   }
 
   @Test
   void lastWritesAreShippedThoughEveryServerIsReplacedWhileNoRouterRuns() {
-    new Deletion("1m", run -> run.replaceServers(run.cluster.routers)).run();
+    assertRestored("1m", run -> run.replaceServers(run.cluster.routers));
   }
 
   @Test
   void latestHasLastWritesThatNoMemberHasKept() {
-    new Deletion(
-            "1m",
-            run -> {
-              run.replaceServers(run.cluster.routers);
-              return "latest";
-            })
-        .run();
+    assertRestored(
+        "1m",
+        run -> {
+          run.replaceServers(run.cluster.routers);
+          return "latest";
+        });
   }
 
   @Test
@@ -98,16 +97,23 @@ class DeletedIndexLogTest {
         });
   }
 
+  /** With the global state, and without. */
+  private static void assertRestored(String interval, Function<Deletion, Object> events) {
+    List.of(false, true).forEach(global -> new Deletion(interval, global, events).run());
+  }
+
   private static final class Deletion extends SeededRun {
     private final ApiClient client = new ApiClient(cluster);
     private final String interval;
+    private final boolean global;
     private final Function<Deletion, Object> events;
 
     /** The events add a listing after the snapshot, delete the index, and give a moment between. */
-    Deletion(String interval, Function<Deletion, Object> events) {
+    Deletion(String interval, boolean global, Function<Deletion, Object> events) {
       super(1, _ -> {}, WholeNodes::new);
       HashOrder.follow(world);
       this.interval = interval;
+      this.global = global;
       this.events = events;
     }
 
@@ -125,7 +131,7 @@ class DeletedIndexLogTest {
       ok(
           "POST",
           "/_snapshot/r/s/_restore?wait_for_completion",
-          "{'until': '%s', 'include_global_state': true}".formatted(moment));
+          "{'until': '%s', 'include_global_state': %s}".formatted(moment, global));
       assertThat(ok("GET", "/jobs/_count", "").path("count").asInt()).isEqualTo(2);
     }
 

@@ -12,17 +12,21 @@ class FaultSimulationTest {
 
   @Test
   void everyPromiseHoldsThroughRandomFaultsAndTheClusterRecovers() {
-    Seeds seeds = Seeds.run(0, SEEDS);
+    assertSoundAndBusy(Seeds.run(0, SEEDS));
+  }
 
+  @Test
+  void soItDoesWithLateWrites() {
+    Seeds seeds = Seeds.run(Run::withLateWrites, 0, SEEDS);
+
+    assertSoundAndBusy(seeds);
+    assertThat(seeds.tally.of(Tally.SUPERSEDED)).isGreaterThan(3L * SEEDS);
+  }
+
+  private static void assertSoundAndBusy(Seeds seeds) {
     assertThat(seeds.failures).isEmpty();
     for (String work :
-        List.of(
-            Tally.ACKNOWLEDGED,
-            Tally.SUPERSEDED,
-            Tally.READ,
-            Tally.SEARCHED,
-            Tally.MOVED,
-            Splits.SPLIT)) {
+        List.of(Tally.ACKNOWLEDGED, Tally.READ, Tally.SEARCHED, Tally.MOVED, Splits.SPLIT)) {
       assertThat(seeds.tally.of(work)).as(work).isGreaterThan(3L * SEEDS);
     }
   }
@@ -36,13 +40,15 @@ class FaultSimulationTest {
   @Test
   void aSeedAlwaysGivesTheSameRun() {
     for (long seed = 0; seed < 5; seed++) {
-      assertThat(traceOf(seed)).isEqualTo(traceOf(seed));
+      for (Seeds.Kind kind : List.<Seeds.Kind>of(Run::new, Run::withLateWrites)) {
+        assertThat(traceOf(kind, seed)).isEqualTo(traceOf(kind, seed));
+      }
     }
   }
 
-  private static List<String> traceOf(long seed) {
+  private static List<String> traceOf(Seeds.Kind kind, long seed) {
     var trace = new ArrayList<String>();
-    var run = new Run(seed, trace::add);
+    SeededRun run = kind.of(seed, trace::add);
     run.run();
     trace.add(run.tally.toString());
     return trace;

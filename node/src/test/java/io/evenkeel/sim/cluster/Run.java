@@ -16,8 +16,20 @@ final class Run extends SeededRun {
   /** One for each index. Half of the seeds have two, with the same ids in both. */
   private final Ledger[] ledgers;
 
+  private final boolean lateWrites;
+
   Run(long seed, Consumer<String> trace) {
+    this(seed, trace, false);
+  }
+
+  /** A kind of its own, since a further client changes the faults that every seed draws. */
+  static Run withLateWrites(long seed, Consumer<String> trace) {
+    return new Run(seed, trace, true);
+  }
+
+  private Run(long seed, Consumer<String> trace, boolean lateWrites) {
     super(seed, trace, _ -> null);
+    this.lateWrites = lateWrites;
     ledgers = new Ledger[1 + Math.floorMod(seed, 2)];
     Arrays.setAll(ledgers, _ -> new Ledger(-1, 0));
     clients = new Clients(cluster, tally);
@@ -66,7 +78,9 @@ final class Run extends SeededRun {
     double moveChance = pick(0, 5, 30) / 100.0;
     cluster.repeat(
         pick(30, 100, 500), () -> loaded(() -> clients.writeAndChaseSome(ledgers[anyPlace()])));
-    cluster.repeat(300, () -> loaded(() -> clients.writeLate(ledgers[anyPlace()])));
+    if (lateWrites) {
+      cluster.repeat(300, () -> loaded(() -> clients.writeLate(ledgers[anyPlace()])));
+    }
     cluster.repeat(pick(30, 100), () -> loaded(() -> clients.readSome(ledgers[anyPlace()])));
     cluster.repeat(100, () -> loaded(() -> searches.search(ledgers[anyPlace()])));
     cluster.repeat(500, () -> shuffler.moveSome(loading ? moveChance : 0));

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
  * Runs a range of seeds on all cores. As a program it takes {@code FIRST COUNT}, or one seed, which
  * it replays with its faults and the nodes' logs on the simulated clock. With {@code
  * -Dsim.whole=api}, {@code recoveries}, {@code restarts} or {@code scrolls}, the nodes are whole.
+ * With {@code -Dsim.late=true} instead, a further client sends late writes.
  */
 public final class Seeds {
   private static final Map<String, Kind> WHOLE =
@@ -45,7 +46,11 @@ public final class Seeds {
   }
 
   static Seeds run(long first, long count) {
-    var seeds = new Seeds(Run::new);
+    return run(Run::new, first, count);
+  }
+
+  static Seeds run(Kind kind, long first, long count) {
+    var seeds = new Seeds(kind);
     LongStream.range(first, first + count).parallel().forEach(seeds::runOne);
     return seeds;
   }
@@ -64,7 +69,8 @@ public final class Seeds {
   public static void main(String[] args) {
     String name = System.getProperty("sim.whole");
     boolean whole = name != null;
-    Kind kind = whole ? WHOLE.get(name) : Run::new;
+    Kind plain = Boolean.getBoolean("sim.late") ? Run::withLateWrites : Run::new;
+    Kind kind = whole ? WHOLE.get(name) : plain;
     if (kind == null) {
       throw new IllegalArgumentException("sim.whole must be one of " + WHOLE.keySet());
     }
@@ -74,7 +80,7 @@ public final class Seeds {
     }
     long first = Long.parseLong(args[0]);
     long count = Long.parseLong(args[1]);
-    Seeds seeds = whole ? runWhole(kind, first, count) : run(first, count);
+    Seeds seeds = whole ? runWhole(kind, first, count) : run(kind, first, count);
     System.out.printf("%d of %s seeds failed. %s%n", seeds.failures.size(), args[1], seeds.tally);
     System.exit(seeds.failures.isEmpty() ? 0 : 1);
   }
