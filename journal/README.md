@@ -33,6 +33,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [`latest` is a place in the log](latest-is-a-place.md)
 - [What we had assumed of RocksDB](rocksdb-assumptions.md)
 - [Noticing damage, and the scrub](damage-and-scrub.md)
+- [Five faults that stay, and a check of the changed tests](assumptions.md)
 - [One id that many routers write](busy-ids.md)
 - [What a write costs](write-cost.md)
 - [When a write is acknowledged](acknowledging-writes.md)

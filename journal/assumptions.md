@@ -20,7 +20,7 @@ In these the two runs do differ, so a fix exists. Neither is made, and each woul
 
 ## The changed tests
 
-The same check read the changes to tests since `7b49efde`. Most turn a 429 into a `noop`, and still assert what is stored. These had lost something, and have it back. None then showed a bug.
+The same check read the changes to tests since `7b49efde`. Most turn a 429 into a `noop`, and still assert what is stored. These had lost something, and have it back. The first then showed [a bug](bugs/relay-stays-strained.md).
 
 | Test | Had lost |
 |---|---|

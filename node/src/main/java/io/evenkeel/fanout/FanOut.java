@@ -357,7 +357,7 @@ public final class FanOut {
             .findFirst()
             .orElse(0);
     return Math.max(
-        role == Role.RELAY ? peers.usualCountedNanos : 0, oldestNanos / (2 << lastTiers));
+        role == Role.RELAY ? peers.usualCounted.nanos() : 0, oldestNanos / (2 << lastTiers));
   }
 
   private void check() {

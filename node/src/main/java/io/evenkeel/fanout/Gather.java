@@ -240,7 +240,7 @@ final class Gather {
               tookNanos - travelNanos,
               peers.credit.load().threads(),
               frame.searches());
-      peers.usualCountedNanos += (countedNanos - peers.usualCountedNanos) / FRAMES_AVERAGED;
+      peers.usualCounted.add(countedNanos);
       reachMedian(tookNanos);
     }
   }

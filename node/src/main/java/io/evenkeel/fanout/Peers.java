@@ -60,7 +60,7 @@ final class Peers {
   long usualNanos;
 
   /** The same, as far as it {@linkplain Stride#countedNanos counts} for the stride. */
-  long usualCountedNanos;
+  final RecentTime usualCounted;
 
   final Rota rota = new Rota();
 
@@ -87,6 +87,7 @@ final class Peers {
     detours = new Detours(loop, calls, maps);
     lag = new Lag(loop);
     ownStride = new Stride(loop);
+    usualCounted = new RecentTime(loop);
     watched = new WatchedClock(loop);
     budget = new RetryBudget(loop);
     credit = new Credit(loop, lane);
