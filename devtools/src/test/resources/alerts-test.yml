@@ -1,4 +1,4 @@
-rule_files: [../../../conf/prometheus/alerts.yml]
+rule_files: [../../../../conf/prometheus/alerts.yml]
 tests:
   - name: a healthy cluster raises nothing
     interval: 1m

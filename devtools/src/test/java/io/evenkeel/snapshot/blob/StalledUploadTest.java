@@ -42,6 +42,7 @@ class StalledUploadTest {
     ServerSocketFactory sockets = scheme.equals("https") ? tls() : ServerSocketFactory.getDefault();
     try (ServerSocket server = sockets.createServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
       server.setSoTimeout(60_000);
+      server.setReceiveBufferSize(4_096); // So that not even the end of TLS can be sent.
       Blobs blobs = bucketAt(scheme + "://127.0.0.1:" + server.getLocalPort());
       var upload =
           CompletableFuture.runAsync(

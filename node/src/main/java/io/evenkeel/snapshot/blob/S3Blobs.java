@@ -91,7 +91,7 @@ final class S3Blobs implements Blobs {
         // Files carry their own checksums, and many S3 servers lack the SDK's newer ones.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-        .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(SILENCE))
+        .httpClient(UrlConnectionHttpClient.create(new Connections(SILENCE)))
         .build();
   }
 
