@@ -7,23 +7,28 @@ import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.Damage;
 import io.evenkeel.snapshot.Log;
-import io.evenkeel.snapshot.SnapshotId;
+import io.evenkeel.snapshot.work.Witness;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps what a cluster writes to a repository on the {@link Branch} of its present history. A
- * branch goes on only if the {@link Witnesses} know its newest file. Every method blocks, and
+ * branch goes on only if the {@link Witnesses} know its newest file. A cluster whose servers
+ * have all restarted goes on under a new label, so a copy's files can be told from the original's. Every method blocks, and
  * throws a 503 if too few of them answer.
  */
 public record Branching(SnapshotParts parts, Archive archive) {
   private static final Logger LOG = LoggerFactory.getLogger(Branching.class);
+
+  /** The type of the failure of a cluster whose history is not the repository's. */
+  static final String CONFLICT = "repository_conflict_exception";
 
   /** A cluster that runs and has a log uses its repository well within this time. */
   private static final Duration SILENCE = Duration.ofMinutes(5);
@@ -46,28 +51,39 @@ public record Branching(SnapshotParts parts, Archive archive) {
     if (newest.isEmpty()) {
       return beginFirst(branches, map);
     }
-    for (Branch branch : newest) {
-      long lastMillis = lastMillisOf(branch);
-      OptionalLong known = parts.witnesses().wentBackTo(branch, lastMillis);
+    List<Branch> line = branches.ofCluster(Branch.clusterOf(map));
+    Ends ends = endsOf(line);
+    Branch last = line.getLast();
+    for (Branch label : ends.open(line)) {
+      OptionalLong known = parts.witnesses().wentBackTo(label, ends.of(label));
       if (known.isEmpty()) {
         continue;
-      }
-      if (isRecent(branch.beganMillis()) && ranOn(branches.before(branch.number(), map))) {
-        LOG.warn("A copy of this cluster has begun a branch in its repository, which is set aside");
-        newest.forEach(each -> each.setAside(archive.blobs()));
+      } else if (setsCopyAside(line, ends)) {
         return join();
       }
-      if (isRecent(lastMillis)) {
-        branches.rivalsOf(map).stream()
-            .filter(rival -> rival.number() > branch.number())
-            .forEach(this::refuseIfOwn);
-      }
+      refuseIfSetAside(branches, last, ends);
       LOG.warn("The cluster's disks are older than a repository's log, which begins a new branch");
       return begin(
-          branch.next(
-              branches.numberAfter(branch), known.getAsLong(), lastMillis, parts.time().millis()));
+          last.next(
+              branches.numberAfter(last),
+              known.getAsLong() > 0 ? known.getAsLong() : keptMillis(newest),
+              ends.ofAll(newest),
+              parts.time().millis()));
     }
-    return newest.getFirst();
+    if (map.featureLevel() >= Witness.LEVEL && !parts.witnesses().haveWritten(last)) {
+      refuseIfSetAside(branches, last, ends);
+      return begin(last.relabelled(ends.ofAll(newest), parts.time().millis()));
+    }
+    return last;
+  }
+
+  /** The time of the newest file that old disks know under any of these labels, or 0. */
+  private long keptMillis(List<Branch> labels) {
+    return labels.reversed().stream()
+        .mapToLong(label -> parts.witnesses().wentBackTo(label, Long.MAX_VALUE).orElse(0))
+        .filter(millis -> millis > 0)
+        .findFirst()
+        .orElse(0);
   }
 
   /** The same, or the last one while the servers are out, for work that joins again at its end. */
@@ -79,7 +95,7 @@ public record Branching(SnapshotParts parts, Archive archive) {
       if (e.status() != 503 || map.featureLevel() < Branch.LEVEL) {
         throw e;
       }
-      return Branches.in(archive.blobs()).newest(map).stream()
+      return Branches.in(archive.blobs()).newest(map).reversed().stream()
           .findFirst()
           .orElse(Branch.UNLABELLED);
     }
@@ -118,45 +134,86 @@ public record Branching(SnapshotParts parts, Archive archive) {
     return branch;
   }
 
-  private boolean isRecent(long millis) {
-    return parts.time().millis() - millis < SILENCE.toMillis();
+  /**
+   * The last labels are a copy's if this cluster never noted them, and has run on since the one
+   * before. Returns whether there were any. A copy that has shipped for long has taken over.
+   */
+  private boolean setsCopyAside(List<Branch> line, Ends ends) {
+    List<Branch> foreign =
+        line.reversed().stream()
+            .takeWhile(label -> ends.of(label) - label.beganMillis() < SILENCE.toMillis())
+            .takeWhile(label -> !isOwn(label))
+            .toList();
+    List<Branch> own = line.subList(0, line.size() - foreign.size());
+    if (foreign.isEmpty()
+        || own.isEmpty()
+        || !parts.witnesses().haveRunSince(own.getLast(), ends.of(own.getLast()))) {
+      return false;
+    }
+    LOG.warn("A copy of this cluster has written to its repository, and is set aside");
+    foreign.forEach(label -> label.setAside(archive.blobs()));
+    return true;
   }
 
-  /** Whether the cluster has been running ever since the branch's last file. */
-  private boolean ranOn(List<Branch> labels) {
-    return !labels.isEmpty()
-        && labels.stream()
-            .allMatch(each -> parts.witnesses().livedMillis(each) >= lastMillisOf(each));
+  private boolean isOwn(Branch label) {
+    return parts.witnesses().know(label, label.beganMillis());
   }
 
-  private void refuseIfOwn(Branch rival) {
-    if (parts.witnesses().know(rival, rival.beganMillis())) {
-      throw new ApiException(
-          409,
-          "repository_conflict_exception",
-          "another running copy of this cluster writes to the repository, so this one has had no log there since %s. Give this one a repository of its own, or stop the other for %d minutes"
-              .formatted(Instant.ofEpochMilli(rival.givenUpMillis()), SILENCE.toMinutes()));
+  private void refuseIfSetAside(Branches branches, Branch last, Ends ends) {
+    long nowMillis = parts.time().millis();
+    for (Branch rival : branches.all().subList(branches.all().indexOf(last), branches.all().size())) {
+      if (rival.cluster() == last.cluster()
+          && branches.rivals().contains(rival)
+          && nowMillis - Math.max(ends.of(last), rival.beganMillis()) < SILENCE.toMillis()
+          && isOwn(rival)) {
+        throw new ApiException(
+            409,
+            CONFLICT,
+            "another running copy of this cluster writes to the repository, so this one has had no log there since %s. Give this one a repository of its own, or stop the other for %d minutes"
+                .formatted(Instant.ofEpochMilli(rival.beganMillis()), SILENCE.toMinutes()));
+      }
     }
   }
 
-  /** The time of a branch's newest file. */
-  long lastMillisOf(Branch branch) {
-    return fileTimes(branch).reduce(branch.beganMillis(), Math::max);
+  /** The time of the newest file under a label. */
+  long lastMillisOf(Branch label) {
+    return endsOf(List.of(label)).of(label);
   }
 
-  private LongStream fileTimes(Branch branch) {
-    List<SnapshotId> snapshots =
-        archive.idsWithScratch().stream().filter(id -> branch.labels(id.uuid())).toList();
-    return LongStream.concat(
-        archive.read(snapshots).stream()
-            .mapToLong(Branching::announcedFor)
-            .filter(millis -> millis > 0),
-        roundsOf(branch).mapToLong(Log::millisOf));
+  private Ends endsOf(List<Branch> labels) {
+    var millisByLabel = new HashMap<Branch, Long>();
+    ObjLongConsumer<String> note =
+        (uuid, millis) ->
+            labels.reversed().stream()
+                .filter(label -> label.labels(uuid))
+                .findFirst()
+                .ifPresent(label -> millisByLabel.merge(label, millis, Math::max));
+    archive
+        .read(archive.idsWithScratch())
+        .forEach(snapshot -> note.accept(snapshot.id().uuid(), announcedFor(snapshot)));
+    new Log(archive.blobs())
+        .rounds()
+        .forEach(round -> note.accept(Log.uuidOf(round), Log.millisOf(round)));
+    return new Ends(millisByLabel);
   }
 
-  private Stream<String> roundsOf(Branch branch) {
-    return new Log(archive.blobs())
-        .rounds().stream().filter(round -> branch.labels(Log.uuidOf(round)));
+  /** The time of the newest file under each label. */
+  private record Ends(Map<Branch, Long> millisByLabel) {
+    long of(Branch label) {
+      return Math.max(label.beganMillis(), millisByLabel.getOrDefault(label, 0L));
+    }
+
+    long ofAll(List<Branch> labels) {
+      return labels.stream().mapToLong(this::of).max().orElseThrow();
+    }
+
+    /** The last label, and those of its branch that have had a file since it was begun by proof. */
+    List<Branch> open(List<Branch> line) {
+      Branch last = line.getLast();
+      return line.reversed().stream()
+          .filter(label -> label.number() == last.number() && of(label) >= last.beganMillis())
+          .toList();
+    }
   }
 
   static long announcedFor(Archive.Snapshot snapshot) {

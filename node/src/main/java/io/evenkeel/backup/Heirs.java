@@ -115,11 +115,12 @@ final class Heirs {
             .map(Branch::cluster)
             .findFirst()
             .or(() -> Optional.of(Branch.clusterOf(map)).filter(_ -> branches.isOf(snapshot, map)))
+            .filter(_ -> !branches.isRivals(snapshot.id()))
             .map(branches::ofCluster)
             .orElse(List.of());
     for (Archive.Snapshot sequel : sequels) {
       Branch branch = branches.of(sequel.id()).orElse(Branch.UNLABELLED);
-      if (branches.isRivals(sequel.id()) && branch.number() != firstBranch) {
+      if (branches.isRivals(sequel.id())) {
         continue;
       }
       Map<String, String> notes = archive.bodies(sequel.id());

@@ -40,6 +40,7 @@ final class LogTarget {
 
   private Set<String> recordFiles = Set.of();
   private @Nullable Branches listedBranches;
+  private @Nullable Branches joinedAmong;
   private int listedAtLevel;
   private List<Archive.Snapshot> all = List.of();
   private List<Archive.Snapshot> own = List.of();
@@ -73,10 +74,11 @@ final class LogTarget {
     all = archive.read(archive.idsWithScratch());
     Branches branches = Branches.in(archive.blobs());
     own = all.stream().filter(each -> branches.isOf(each, map)).toList();
-    if (!own.isEmpty() && !branches.newest(map).contains(branch)) {
+    if (!own.isEmpty() && (branch.equals(Branch.UNLABELLED) || !branches.equals(joinedAmong))) {
       join(new Branching(parts, archive));
+      joinedAmong = branches;
       if (!branch.equals(Branch.UNLABELLED)) {
-        list(archive); // Joining may have begun a branch, or set one aside.
+        list(archive); // Joining may have begun a label, or set one aside.
         return;
       }
     }
@@ -122,25 +124,17 @@ final class LogTarget {
    */
   void append(Archive archive, List<Log.Round> pieces, List<Revision> global, long firstMillis) {
     if (!parts.witnesses().know(branch, announcedMillis)
-        || hasLostBranch(archive)
         || (lastRound != null && archive.blobs().read(lastRound, 0, 1) == null)) {
       throw new Outdated();
     }
     long lastMillis = firstMillis + pieces.size() - 1;
     parts.witnesses().announce(branch, lastMillis);
     announcedMillis = lastMillis;
-    branch.storeHead(archive.blobs(), lastMillis);
     store(archive, wantedOf(global), firstMillis);
     for (int i = 0; i < pieces.size(); i++) {
       turn.require();
       lastRound = new Log(archive.blobs()).append(branch, firstMillis + i, pieces.get(i));
     }
-  }
-
-  /** Looks closer if someone else has begun a round since this one's last. */
-  private boolean hasLostBranch(Archive archive) {
-    return branch.headMillis(archive.blobs()) > announcedMillis
-        && !new Branching(parts, archive).join().equals(branch);
   }
 
   /** Stores whatever is new in the global state, at a time when no index has a round. */

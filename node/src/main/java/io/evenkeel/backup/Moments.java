@@ -72,14 +72,22 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
 
   /** Throws a 400 unless the log can bring them all to that time, which may be {@code latest}. */
   public Found find(List<Manifest.Index> indexes, @Nullable String until, Permit client) {
-    List<Moment> asStored =
-        Lists.map(
-            indexes,
-            index -> new Moment(index, null, 0, index.definition(), Replay.Goal.at(0), 0, 0));
     if (until == null) {
-      return new Found(asStored, List.of());
+      return new Found(asStored(indexes), List.of());
     }
     Archive archive = parts.archive(job.repository().writable());
+    Branches listed = Branches.in(archive.blobs());
+    Found found = find(indexes, until, archive, client);
+    // It may have read a round of a copy that started meanwhile.
+    return Branches.in(archive.blobs()).equals(listed) ? found : find(indexes, until, client);
+  }
+
+  private static List<Moment> asStored(List<Manifest.Index> indexes) {
+    return Lists.map(
+        indexes, index -> new Moment(index, null, 0, index.definition(), Replay.Goal.at(0), 0, 0));
+  }
+
+  private Found find(List<Manifest.Index> indexes, String until, Archive archive, Permit client) {
     long endMillis = requireNonNull(snapshot(archive).end()).millis();
     boolean latest = until.equals("latest");
     long asked = latest ? Long.MAX_VALUE : parse(until);
@@ -113,7 +121,7 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
     }
     if (goal.cutMillis() < endMillis) {
       if (latest) {
-        return new Found(asStored, returns);
+        return new Found(asStored(indexes), returns);
       }
       throw ApiException.badRequest(
           "[until] is before %s, when %s ended. Choose an earlier snapshot"
@@ -243,7 +251,7 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
     List<Branch> rivals = branches.rivalsOf(map);
     if (branches.newest(map).isEmpty()
         || !branches.isOf(snapshot(archive), map)
-        || (!rivals.isEmpty() && millis <= rivals.getLast().givenUpMillis())) {
+        || (!rivals.isEmpty() && millis <= rivals.getLast().beganMillis())) {
       return;
     }
     Branch branch = new Branching(parts, archive).join();

@@ -104,7 +104,9 @@ record Stranded(Branch branch, List<IndexId> indexes, List<SnapshotId> bases) {
     boolean dated =
         parts.jobs().known(RepositoryJob.Kind.LOG).stream()
                 .anyMatch(job -> job.id().equals(turn.job().id()) && !job.saved().isEmpty())
-            && branch.givenUpMillis() < branch.beganMillis();
+            && Branches.in(parts.archive(turn.job().repository()).blobs())
+                .newest(parts.coordination().map()).stream()
+                .allMatch(each -> each.givenUpMillis() < each.beganMillis());
     Writes unfound = dated ? Writes.NONE : Writes.UNKNOWN;
     var byName = new TreeMap<String, String>();
     for (IndexId index : indexes) {

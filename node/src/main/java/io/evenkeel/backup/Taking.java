@@ -78,13 +78,18 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
         return;
       }
       // The map decides between two routers that both get this far, so all write the same end.
-      turn.save(attempt(archive, snapshot.start()));
+      Optional<Archive.End> end = attempt(archive, snapshot.start());
+      if (end.isEmpty()) {
+        return;
+      }
+      turn.save(end.get());
     }
     Archive.End end = turn.job().saved(Archive.End.class).orElseThrow();
     turn.persistIn(() -> archive.finish(job.snapshot(), end));
   }
 
-  private Archive.End attempt(Archive archive, Archive.Start start) {
+  /** It gives no end if another copy of the cluster may yet finish the same job. */
+  private Optional<Archive.End> attempt(Archive archive, Archive.Start start) {
     try {
       Manifest manifest =
           upload(
@@ -105,14 +110,14 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
               () ->
                   archive.store(
                       turn.job().snapshot(), manifest, bodies, announceEnd(turn.job().snapshot())));
-      return new Archive.End(
-          end.millis(), end.manifest(), String.join(",", deleted), end.stored(), end.added());
+      return Optional.of(new Archive.End(
+          end.millis(), end.manifest(), String.join(",", deleted), end.stored(), end.added()));
     } catch (RuntimeException e) {
       turn.require();
       ApiException failure = Errors.explain(e);
       turn.note(failure);
-      return new Archive.End(
-          parts.time().millis(), null, failure.reason(), Archive.Size.NONE, Archive.Size.NONE);
+      return failure.type().equals(Branching.CONFLICT) ? Optional.empty() : Optional.of(new Archive.End(
+          parts.time().millis(), null, failure.reason(), Archive.Size.NONE, Archive.Size.NONE));
     }
   }
 
@@ -187,10 +192,12 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
   /** Gives the time at which a snapshot ends. Throws unless it is still on its branch. */
   private long announceEnd(SnapshotId id) {
     Archive archive = parts.archive(repository);
-    Branch own = Branches.in(archive.blobs()).of(id).orElse(Branch.UNLABELLED);
-    if (new Branching(parts, archive).join().number() != own.number()) {
-      throw ApiException.notFound("the cluster was put back from old disks meanwhile");
+    Branch joined = new Branching(parts, archive).join();
+    Branches branches = Branches.in(archive.blobs());
+    if (joined.number() != branches.numberOf(id)) {
+      throw new ApiException(409, Branching.CONFLICT, "the cluster was put back from old disks meanwhile");
     }
+    Branch own = branches.of(id).orElse(Branch.UNLABELLED);
     long millis = parts.time().millis();
     parts.witnesses().announce(own, millis);
     return millis;

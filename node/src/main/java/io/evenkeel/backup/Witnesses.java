@@ -16,6 +16,8 @@ import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.work.Witness;
 import io.evenkeel.snapshot.work.Witness.Testimony;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,14 +25,16 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The servers and the coordinators, who note the time of each file of a {@link Branch} before it is
  * written. The coordinators prove that the cluster has a branch's history if they know its newest
- * file. A server proves it only for its own groups, since it stores no other's epochs. Every method
+ * file. A server proves it only for the copies of groups that it had in sync then, and has yet. Every method
  * blocks, and throws a 503 if too few answer.
  */
 record Witnesses(RouterMap coordination, Calls calls) {
@@ -49,8 +53,7 @@ record Witnesses(RouterMap coordination, Calls calls) {
     if (branch.equals(Branch.UNLABELLED)) {
       return;
     }
-    var note = new Witness.NoteFile(branch.label(), millis);
-    if (ask(coordination.map(), note, heard -> heard.size() >= SERVERS_AWAITED).isEmpty()) {
+    if (ask(coordination.map(), held -> new Witness.NoteFile(branch.label(), millis, held), heard -> heard.size() >= SERVERS_AWAITED).isEmpty()) {
       throw unanswered();
     }
     if (coordination.map().featureLevel() >= NotedFiles.LEVEL && coordination.isCoordinated()) {
@@ -79,7 +82,7 @@ record Witnesses(RouterMap coordination, Calls calls) {
     Map<Integer, Testimony> heard =
         ask(
             map,
-            new Witness.AskNewestFile(branch.label()),
+ branch,
             some -> newest(some, map) >= fileMillis);
     if (newest(heard, map) >= fileMillis) {
       return OptionalLong.empty();
@@ -116,24 +119,61 @@ record Witnesses(RouterMap coordination, Calls calls) {
     return group.inSyncServers().stream()
         .map(heard::get)
         .filter(Objects::nonNull)
-        .mapToLong(Testimony::millis)
+        .mapToLong(each -> each.millisFor(group.id()))
         .max()
         .orElse(0);
   }
 
-  /** The time of the newest file that a server has noted and has run ever since, or 0. */
-  long livedMillis(Branch branch) {
-    return ask(coordination.map(), new Witness.AskNewestFile(branch.label()), _ -> false)
-        .values()
-        .stream()
-        .mapToLong(Testimony::livedMillis)
-        .max()
-        .orElse(0);
+  /** Whether a server has noted a file under that label since it started. A copy's have not. */
+  boolean haveWritten(Branch branch) {
+    Predicate<Map<Integer, Testimony>> some =
+        heard -> heard.values().stream().anyMatch(each -> each.livedMillis() > 0);
+    ClusterMap map = coordination.map();
+    // A silent server is not waited for. At worst the branch gets one more label.
+    long awaited = Math.max(SERVERS_AWAITED, map.servers().stream().filter(ServerInfo::live).count() - 1);
+    return some.test(ask(map, branch, some.or(heard -> heard.size() >= awaited)));
+  }
+
+  /**
+   * Whether all but one of each group's members have run ever since they noted the file of that
+   * time. A write takes two, so the cluster has then lost none since.
+   */
+  boolean haveRunSince(Branch branch, long fileMillis) {
+    ClusterMap map = coordination.map();
+    Predicate<Map<Integer, Testimony>> enough =
+        heard ->
+            map.groups().stream()
+                .map(Group::members)
+                .allMatch(
+                    members ->
+                        members.stream()
+                                .map(heard::get)
+                                .filter(each -> each != null && each.livedMillis() >= fileMillis)
+                                .count()
+                            >= Math.max(1, members.size() - 1));
+    return enough.test(ask(map, branch, enough));
+  }
+
+  private Map<Integer, Testimony> ask(
+      ClusterMap map, Branch branch, Predicate<Map<Integer, Testimony>> enough) {
+    return ask(map, held -> new Witness.AskNewestFile(branch.label(), held), enough);
   }
 
   /** Asks every running server, and gives the answers by server as soon as they are enough. */
   private Map<Integer, Testimony> ask(
-      ClusterMap map, NodeRequest<Testimony> request, Predicate<Map<Integer, Testimony>> enough) {
+      ClusterMap map,
+      Function<Witness.@Nullable Held, NodeRequest<Testimony>> request,
+      Predicate<Map<Integer, Testimony>> enough) {
+    var groups = new HashMap<Integer, List<Integer>>();
+    for (Group group : map.groups()) {
+      group.inSyncServers().forEach(id -> groups.computeIfAbsent(id, _ -> new ArrayList<>()).add(group.id()));
+    }
+    Function<ServerInfo, NodeRequest<Testimony>> requestTo =
+        server ->
+            request.apply(
+                map.featureLevel() < Witness.LEVEL || !map.laidOut()
+                    ? null
+                    : new Witness.Held(groups.getOrDefault(server.id(), List.of()), map.ranges()));
     Map<Integer, Testimony> heard = new ConcurrentHashMap<>();
     var over = new CompletableFuture<Boolean>();
     List<CompletableFuture<Boolean>> asked =
@@ -142,7 +182,7 @@ record Witnesses(RouterMap coordination, Calls calls) {
             .map(
                 server ->
                     calls
-                        .call(server.address(), request, TIMEOUT)
+                        .call(server.address(), requestTo.apply(server), TIMEOUT)
                         .thenApply(
                             reply -> {
                               heard.put(server.id(), reply);

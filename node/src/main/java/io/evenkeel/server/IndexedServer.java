@@ -64,7 +64,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
     wiring
         .replication()
         .history()
-        .start(host.loop(), () -> Shipper.isNeededBy(host.maps().current()) ? agreed.millis() : 0);
+        .start(host.loop(), () -> Shipper.dateEntry(host.maps().current(), agreed));
     wiring.replication().history().keepAfter(() -> Shipper.shippedMillis(host.maps().current()));
     wiring.findTroublesWith(
         () ->
@@ -106,7 +106,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.headroom(),
             wiring::searches);
     SeenDefinitions.serve(host.calls(), host.loop(), host.maps(), host.store(), time);
-    Witness.serve(host.calls(), host.loop(), host.store());
+    Witness.serve(host.calls(), host.loop(), host.store().fileNotes);
     var workshop = new Workshop(host.loop(), host.calls(), storage);
     workshop.offerByRepository(
         Work.Upload.class,

@@ -199,9 +199,9 @@ public record Archive(Blobs blobs) {
         Size.of(manifest.layers().filter(layer -> layer.name().startsWith(id.folder())).toList()));
   }
 
-  /** A failure replaces no end, since a copy of the cluster may have the same job. */
+  /** The first end stands, since a sweep may have gone by it. A copy may have the same job. */
   public void finish(SnapshotId id, End end) {
-    if (end.manifest() != null || blobs.read(id.endFile(), 0, 1) == null) {
+    if (blobs.read(id.endFile(), 0, 1) == null) {
       END.write(blobs, id.endFile(), end);
     }
   }

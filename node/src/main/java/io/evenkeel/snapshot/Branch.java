@@ -4,7 +4,6 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.snapshot.blob.Blobs;
-import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Optional;
@@ -16,9 +15,10 @@ import java.util.stream.LongStream;
  * One unbroken history of a cluster, in one repository. The next begins when the cluster is put
  * back from old disks. It is stored as the name of an empty file.
  *
- * @param number rises from 0 with each of the cluster's branches. Two routers may begin one under
- *     two labels
+ * @param number rises from 0 with each of the cluster's branches. It has one more label for each
+ *     time that all the servers have restarted, and two routers may begin one each
  * @param label how the uuids of its snapshots, rounds and global changes start
+ * @param beganMillis when the label did
  * @param keptMillis the time of the last file of the branch before that the old disks knew of, or 0
  * @param givenUpMillis the time of the last file of the branch before
  */
@@ -59,6 +59,12 @@ public record Branch(
         cluster, nextNumber, newLabel(), nowMillis, knownMillis, Math.min(lastMillis, nowMillis));
   }
 
+  /** The same branch, for a cluster that has restarted since its last file, as any copy has. */
+  public Branch relabelled(long lastMillis, long nowMillis) {
+    return new Branch(
+        cluster, number, newLabel(), Math.max(nowMillis, lastMillis + 1), keptMillis, givenUpMillis);
+  }
+
   private static String newLabel() {
     return SnapshotId.unique().substring(LABEL_DIGITS);
   }
@@ -85,22 +91,6 @@ public record Branch(
             keptMillis,
             givenUpMillis),
         new byte[0]);
-  }
-
-  /** The time of the round that was last begun, or 0. It spares a listing of the whole log. */
-  public long headMillis(Blobs blobs) {
-    byte[] head = blobs.read(headFile());
-    return head == null || head.length != Long.BYTES ? 0 : ByteBuffer.wrap(head).getLong();
-  }
-
-  public void storeHead(Blobs blobs, long millis) {
-    if (!equals(UNLABELLED)) {
-      blobs.write(headFile(), ByteBuffer.allocate(Long.BYTES).putLong(millis).array());
-    }
-  }
-
-  private String headFile() {
-    return FOLDER + label + ".head";
   }
 
   /** Marks it as a {@linkplain Branches#rivals rival}. */

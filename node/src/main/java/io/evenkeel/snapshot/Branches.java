@@ -11,7 +11,7 @@ import java.util.Set;
  * The branches in a repository, in order of number. Each is stored before any file of it, so list
  * them after the files that they are to place.
  *
- * @param rivals those that a copy of a cluster began while the cluster itself ran on. No log leads
+ * @param rivals the labels that a copy of a cluster began while the cluster itself ran on. No log leads
  *     to them
  */
 public record Branches(List<Branch> all, List<Branch> rivals) {
@@ -35,12 +35,21 @@ public record Branches(List<Branch> all, List<Branch> rivals) {
   }
 
   public int numberOf(SnapshotId snapshot) {
-    return of(snapshot).map(Branch::number).orElse(0);
+    return of(snapshot).map(this::numberOf).orElse(0);
   }
 
   /** For the file of a round, or of global changes. */
   public int numberOf(String file) {
-    return labelling(Log.uuidOf(file)).map(Branch::number).orElse(0);
+    return labelling(Log.uuidOf(file)).map(this::numberOf).orElse(0);
+  }
+
+  /** A rival's is negative and its own, so that its files are never read with any other's. */
+  private int numberOf(Branch branch) {
+    return rivals.contains(branch) ? branch.label().hashCode() | Integer.MIN_VALUE : branch.number();
+  }
+
+  public boolean isRivals(String file) {
+    return numberOf(file) < 0;
   }
 
   /** Its own line, without rivals. */
@@ -55,18 +64,12 @@ public record Branches(List<Branch> all, List<Branch> rivals) {
   }
 
   public boolean isRivals(SnapshotId snapshot) {
-    return of(snapshot).filter(rivals::contains).isPresent();
+    return numberOf(snapshot) < 0;
   }
 
   /** The cluster's last branch, under each of its labels. */
   public List<Branch> newest(ClusterMap map) {
-    return before(Integer.MAX_VALUE, map);
-  }
-
-  /** The same among those with lower numbers. */
-  public List<Branch> before(int number, ClusterMap map) {
-    List<Branch> own =
-        ofCluster(Branch.clusterOf(map)).stream().filter(each -> each.number() < number).toList();
+    List<Branch> own = ofCluster(Branch.clusterOf(map));
     return own.stream().filter(branch -> branch.number() == own.getLast().number()).toList();
   }
 

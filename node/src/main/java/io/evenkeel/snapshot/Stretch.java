@@ -47,6 +47,7 @@ public record Stretch(
     private final List<Block> blocks = new ArrayList<>();
     private long blockBytes;
     private long latestMillis;
+    private long doubtedUntilMillis;
 
     public Writer(Blobs blobs, long roundMillis) {
       name = Log.changesOf(roundMillis) + "." + SnapshotId.unique();
@@ -60,6 +61,11 @@ public record Stretch(
       if (blockBytes >= BLOCK_BYTES) {
         endBlock();
       }
+    }
+
+    /** Says that the time of a write in the present stretch is unknown, and no later than that. */
+    public void doubt(long untilMillis) {
+      doubtedUntilMillis = Math.max(doubtedUntilMillis, untilMillis);
     }
 
     /** The latest time of a write in the present stretch, or 0. */
@@ -81,10 +87,12 @@ public record Stretch(
       endBlock();
       List<Block> own = List.copyOf(blocks);
       blocks.clear();
+      long blurred = Math.max(blurredUntilMillis, doubtedUntilMillis);
       latestMillis = 0;
+      doubtedUntilMillis = 0;
       return own.isEmpty()
           ? new Stretch(range, from, to, throughMillis, 0, "", own)
-          : new Stretch(range, from, to, throughMillis, blurredUntilMillis, name, own);
+          : new Stretch(range, from, to, throughMillis, blurred, name, own);
     }
 
     public void flush() {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One step of a group's log, applied whole or not at all.
  *
  * @param millis when it was made, on its leader's wall clock, or 0 if it need not be kept in the
- *     {@link EntryHistory}
+ *     {@link EntryHistory}. From feature level 17 it is negated if the clocks disagreed
  */
 public record Entry(
     LogPoint point,
@@ -30,6 +30,15 @@ public record Entry(
 
   static long bytesWithoutSource(String id) {
     return 72L + id.length();
+  }
+
+  /** When it was made. If that {@linkplain #isDoubted is in doubt}, the latest that it can be. */
+  public long madeMillis() {
+    return Math.abs(millis);
+  }
+
+  public boolean isDoubted() {
+    return millis < 0;
   }
 
   public long position() {

@@ -76,7 +76,7 @@ public final class EntryHistory {
   /**
    * Takes over what an earlier run kept. Call it before any log is opened.
    *
-   * @param millis gives the time for a new entry, or 0 while none need be kept
+   * @param millis gives a new entry's {@link Entry#millis}, or 0 while none need be kept
    */
   public void start(Loop loop, LongSupplier millis) {
     clock = millis;
@@ -105,8 +105,12 @@ public final class EntryHistory {
   }
 
   /** What a leader gives a new entry as its time. */
-  public long nowMillis() {
+  public long date() {
     return clock.getAsLong();
+  }
+
+  private long nowMillis() {
+    return Math.abs(date());
   }
 
   /** Appends an entry to a group's log, and keeps it in the same batch if it has a time. */
@@ -202,13 +206,13 @@ public final class EntryHistory {
     return backFrom(state, groupAtDepth)
         .filter(kept -> kept.writesTo(indexId))
         .limit(1)
-        .anyMatch(kept -> entryAt(kept.key).millis() > millis);
+        .anyMatch(kept -> entryAt(kept.key).madeMillis() > millis);
   }
 
   /** The time of a group's entry, if that is kept. */
   public Optional<Long> millisAt(LogPoint point, int depth, IntUnaryOperator groupAtDepth) {
     return Optional.ofNullable(find(point, depth, groupAtDepth))
-        .map(kept -> entryAt(kept.key).millis());
+        .map(kept -> entryAt(kept.key).madeMillis());
   }
 
   /**
@@ -238,7 +242,7 @@ public final class EntryHistory {
   private List<Disk.Row> rowsIfAfter(long millis, Kept kept) {
     byte[] key = Keys.followedBy(kept.key, ENTRY_ROW);
     byte[] row = store.disk().get(Disk.Table.LOG, key);
-    return row == null || store.decode(RecordStore.ENTRY, row).millis() <= millis
+    return row == null || store.decode(RecordStore.ENTRY, row).madeMillis() <= millis
         ? List.of()
         : List.of(
             new Disk.Row(Keys.followedBy(kept.key, LINK_ROW), LINK.encode(kept.link)),

@@ -55,6 +55,7 @@ public final class GroupImage implements AutoCloseable {
    * Nothing else may be written to the group until that is durable.
    */
   public static void finishCopy(RecordStore store, int group, GroupState state, Runnable durable) {
+    store.fileNotes.endCopy(group);
     int earlier = store.slot(group);
     int spare = Keys.besides(earlier);
     var steps = new ArrayList<>(RecordStore.wipe(earlier));

@@ -52,6 +52,8 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   public final PinnedVersions pinned = new PinnedVersions(this);
 
+  public final FileNotes fileNotes = new FileNotes(this);
+
   /** Takes over the disk. It refuses one of another format or another cluster. */
   public RecordStore(Disk disk, String clusterId) {
     this.disk = disk;
@@ -242,6 +244,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   /** Deletes everything of a group. */
   public void drop(int group, Runnable whenGone) {
+    fileNotes.endCopy(group);
     List<Integer> both = List.of(group, Keys.besides(group));
     disk.submit(
         () -> {

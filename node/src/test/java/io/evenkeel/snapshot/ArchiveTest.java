@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArchiveTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCopyOfTheClusterCannotFailASnapshotThatSucceeds(boolean copyEndsFirst) {
+  void theFirstEndStandsSinceASweepMayHaveGoneByIt(boolean copyEndsFirst) {
     var archive = new Archive(new MemoryBlobs());
     SnapshotId id = SnapshotId.create("s");
     archive.begin(id, new Archive.Start(1, List.of(), false, "", 1, List.of()));
@@ -21,6 +21,6 @@ class ArchiveTest {
 
     (copyEndsFirst ? ends.reversed() : ends).forEach(end -> archive.finish(id, end));
 
-    assertThat(archive.find(id).orElseThrow().problem()).isNull();
+    assertThat(archive.find(id).orElseThrow().end()).isEqualTo(ends.get(copyEndsFirst ? 1 : 0));
   }
 }

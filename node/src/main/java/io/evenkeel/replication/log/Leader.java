@@ -234,7 +234,7 @@ public final class Leader implements Leading {
       Marks marks, List<Edit> edits, @Nullable Receipt receipt, List<byte[]> analyses) {
     host.loop.requireInLoop();
     var point = new LogPoint(member.group().epoch(), log.last().position() + 1);
-    long millis = host.history.nowMillis();
+    long millis = host.history.date();
     var entry = new Entry(point, marks.withClock(clockNanos()), edits, receipt, millis);
     host.history.append(log, new LiveEntry(entry, analyses));
     flushSoon();

@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,9 +46,6 @@ public final class AgreedClock implements InstantSource {
   private static final int FEWEST_TO_OUTVOTE = 2;
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final long TOLERANCE_NANOS = Duration.ofMillis(20).toNanos();
-
-  /** Writes that were dated in a dispute may be in any round until the longest interval is over. */
-  private static final Duration DISPUTE_LASTS = Duration.ofSeconds(65);
 
   /** How far the clocks that half of the panel has are behind this one, and how far ahead. */
   public record Dispute(long behindMillis, long aheadMillis) {}
@@ -103,7 +99,6 @@ public final class AgreedClock implements InstantSource {
   private final InstantSource own;
   private final Map<String, Reading> readingsByMachine = new ConcurrentHashMap<>();
   private volatile boolean votes;
-  private volatile @Nullable Long disputedNanos;
 
   /** The polls in a row that have asked the same machines. Each has had time to answer from 2. */
   private volatile int polls;
@@ -183,12 +178,9 @@ public final class AgreedClock implements InstantSource {
             .mapToLong(each -> Duration.between(time, each.at(nowNanos)).toMillis())
             .summaryStatistics();
     if (votes && polls >= 2 && 2 * others.getCount() == peers.size() + 1) {
-      disputedNanos = nowNanos;
       return Optional.of(new Dispute(Math.max(0, -others.getMin()), Math.max(0, others.getMax())));
     }
-    return Optional.ofNullable(disputedNanos)
-        .filter(nanos -> nowNanos - nanos < DISPUTE_LASTS.toNanos())
-        .map(_ -> new Dispute(0, 0));
+    return Optional.empty();
   }
 
   private void follow(ClusterMap next) {

@@ -51,6 +51,15 @@ public record Shipper(
   /** A write that is dated further ahead than this shows that a clock has gone back. */
   private static final long CLOCK_SLACK_MILLIS = 1_000;
 
+  /** Gives a new entry its {@link Entry#millis}. A doubt thus stays with it until it is shipped. */
+  public static long dateEntry(ClusterMap map, AgreedClock clock) {
+    if (!isNeededBy(map)) {
+      return 0;
+    }
+    long millis = clock.millis();
+    return clock.dispute().filter(_ -> canBlur(map)).map(dispute -> -millis - dispute.aheadMillis()).orElse(millis);
+  }
+
   /** Whether some repository takes a log. */
   public static boolean isNeededBy(ClusterMap map) {
     return !map.registry().isEmpty()
@@ -166,7 +175,11 @@ public record Shipper(
   }
 
   private boolean canBlur() {
-    return copies.maps().get().featureLevel() >= Replay.Goal.LEVEL;
+    return canBlur(copies.maps().get());
+  }
+
+  private static boolean canBlur(ClusterMap map) {
+    return map.featureLevel() >= Replay.Goal.LEVEL;
   }
 
   /** Until when the clocks leave the times of a stretch's writes in doubt, or 0. */
@@ -197,9 +210,12 @@ public record Shipper(
 
   private static void add(Entry entry, Work.Tail tail, Stretch.Writer out, Permit permit) {
     permit.require();
+    if (entry.isDoubted()) {
+      out.doubt(entry.madeMillis());
+    }
     for (Edit edit : entry.edits()) {
       if (edit instanceof Edit.Write write) {
-        add(write.listing(), entry.millis(), tail, out);
+        add(write.listing(), entry.madeMillis(), tail, out);
       }
     }
   }

@@ -2,64 +2,94 @@ package io.evenkeel.snapshot.work;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.Ranges;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.snapshot.Branch;
-import io.evenkeel.store.KeptTimes;
-import io.evenkeel.store.RecordStore;
+import io.evenkeel.store.FileNotes;
 import io.evenkeel.wire.Since;
 import java.util.HashMap;
-import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A server's note of the newest file of each {@link Branch}. It is in the record store, and so goes
- * back in time with the listings.
+ * A server's notes of the newest file of each {@link Branch}. They are in the record store, and so
+ * go back in time with the listings.
  */
 public final class Witness {
+  /** The first level at which notes are for groups, and a server says since when it has run. */
+  public static final int LEVEL = 17;
+
+  /** The groups in which the router's map has a server in sync. Its own map may be stale. */
+  public record Held(List<Integer> groups, Ranges ranges) {}
+
   /** Has the server note a file of that time, which is about to be written. */
   @Since(Branch.LEVEL)
-  public record NoteFile(String label, long millis) implements NodeRequest<Testimony> {}
+  public record NoteFile(String label, long millis, @Since(LEVEL) @Nullable Held held)
+      implements NodeRequest<Testimony> {}
 
   @Since(Branch.LEVEL)
-  public record AskNewestFile(String label) implements NodeRequest<Testimony> {}
+  public record AskNewestFile(String label, @Since(LEVEL) @Nullable Held held)
+      implements NodeRequest<Testimony> {}
 
   /**
-   * What a server knows of a branch.
+   * What a server knows of a label.
    *
-   * @param millis the time of the newest file that it has noted, or 0
+   * @param millis the time of the newest file that it has noted for no particular group, or 0
    * @param emptyMillis always 0. Level 16 has it for the time of the last start with no groups
    * @param livedMillis the time of the newest file that it has noted since it started, or 0
    */
   @Since(Branch.LEVEL)
-  public record Testimony(long millis, long emptyMillis, @Since(17) Long livedMillis) {
+  public record Testimony(
+      long millis,
+      long emptyMillis,
+      @Since(LEVEL) Long livedMillis,
+      @Since(LEVEL) Map<Integer, Long> millisByGroup) {
     public Testimony {
       livedMillis = Objects.requireNonNullElse(livedMillis, 0L);
+      millisByGroup = Objects.requireNonNullElse(millisByGroup, Map.of());
+    }
+
+    public long millisFor(int group) {
+      return millisByGroup.getOrDefault(group, millis);
     }
   }
 
   private Witness() {}
 
-  public static void serve(Calls calls, Loop loop, RecordStore store) {
-    var kept = new KeptTimes(store);
+  public static void serve(Calls calls, Loop loop, FileNotes notes) {
     var lived = new HashMap<String, Long>();
+    BiFunction<String, Map<Integer, Long>, Testimony> testify =
+        (label, byGroup) ->
+            new Testimony(notes.millis(label), 0, lived.getOrDefault(label, 0L), byGroup);
     calls.serve(
         NoteFile.class,
         loop,
         note -> {
-          long livedMillis = lived.merge(note.label, note.millis, Math::max);
-          return kept.raise(HexFormat.fromHexDigitsToLong(note.label), note.millis)
-              .thenApply(millis -> new Testimony(millis, 0, livedMillis));
+          lived.merge(note.label, note.millis, Math::max);
+          var durable =
+              note.held == null
+                  ? notes.note(note.label, note.millis)
+                  : notes.note(note.label, note.millis, note.held.groups, note.held.ranges);
+          Testimony noted = testify.apply(note.label, Map.of());
+          return durable.thenApply(_ -> noted);
         });
     calls.serve(
         AskNewestFile.class,
         loop,
-        ask ->
-            completedFuture(
-                new Testimony(
-                    kept.millis(HexFormat.fromHexDigitsToLong(ask.label)),
-                    0,
-                    lived.getOrDefault(ask.label, 0L))));
+        ask -> {
+          var byGroup = new TreeMap<Integer, Long>();
+          if (ask.held != null) {
+            for (int group : ask.held.groups) {
+              byGroup.put(group, notes.millis(ask.label, group, ask.held.ranges));
+            }
+          }
+          return completedFuture(testify.apply(ask.label, byGroup));
+        });
   }
 }

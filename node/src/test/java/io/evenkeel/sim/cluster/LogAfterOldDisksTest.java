@@ -8,13 +8,13 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.sim.SimDisk;
+import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.store.MemoryDisk;
-import io.evenkeel.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -483,8 +483,30 @@ class LogAfterOldDisksTest {
   }
 
   @Test
-  @KnownBug(value = "clone-hides-the-originals-writes", failsAt = "but could not find")
-  void aRoundThatACopyAddsToTheBranchHidesNoLaterWrite() {
+  void aClusterThatHasRestartedWritesUnderANewLabelAsACopyWould() {
+    play(
+        run -> {
+          run.begin("1s");
+          Branch first = Branches.in(run.blobs()).all().getFirst();
+          run.restartRouters(_ -> {});
+          assertThat(Branches.in(run.blobs()).all()).containsExactly(first);
+          run.pass(3);
+          var log = new Log(run.blobs());
+          var earlier = new ArrayList<String>();
+          whileStopped(run, () -> earlier.addAll(log.rounds()));
+          run.pass(15);
+
+          assertThat(log.rounds().stream().filter(round -> !earlier.contains(round)))
+              .isNotEmpty()
+              .noneMatch(round -> first.labels(Log.uuidOf(round)));
+          assertThat(Branches.in(run.blobs()).all()).allMatch(each -> each.number() == 0);
+        });
+  }
+
+  /** The original learns of the copy in its next round, in a restore, or on another router. */
+  @ParameterizedTest
+  @ValueSource(strings = {"round", "restore", "router"})
+  void aRoundThatACopyAddsToTheBranchHidesNoWrite(String next) {
     play(
         run -> {
           run.begin("1m");
@@ -494,14 +516,97 @@ class LogAfterOldDisksTest {
           Branch own = Branches.in(run.blobs()).all().getFirst();
           long now = run.add(3);
           Log.Part last = log.read(log.rounds().getLast()).parts().getFirst();
-          own.storeHead(run.blobs(), now);
-          log.append(own, now, new Log.Round(List.of(afterRestart(last, now))));
-          run.pass(65);
+          Branch copys = own.relabelled(0, now);
+          copys.store(run.blobs());
+          String round = log.append(copys, now, new Log.Round(List.of(afterRestart(last, now))));
+          switch (next) {
+            case "round" -> run.pass(65);
+            case "router" -> run.restartRouters(_ -> {});
+            default -> {}
+          }
 
-          assertThat(ids(run, "latest")).containsExactly(1, 2, 3);
           assertThat(ids(run, now)).containsExactly(1, 2, 3);
-          assertThat(Branches.in(run.blobs()).all()).containsExactly(own);
+          assertThat(ids(run, "latest")).containsExactly(1, 2, 3);
+          assertThat(ids(run, run.add(4))).containsExactly(1, 2, 3, 4);
+          assertThat(Branches.in(run.blobs()))
+              .isEqualTo(new Branches(List.of(own, copys), List.of(copys)));
+          assertThat(log.rounds()).contains(round);
         });
+  }
+
+  @Test
+  void aCopyWhoseLabelIsSetAsideShipsNoMore() {
+    play(
+        run -> {
+          run.begin("1s");
+          whileStopped(run, () -> {});
+          run.pass(15);
+          Branches.in(run.blobs()).all().getLast().setAside(run.blobs());
+          run.pass(3);
+          List<String> rounds = new Log(run.blobs()).rounds();
+          run.pass(20);
+
+          assertThat(run.get("/_cluster/health")).contains("yellow", "another running copy");
+          assertThat(new Log(run.blobs()).rounds()).isEqualTo(rounds);
+        });
+  }
+
+  @Test
+  void aCopyWritesNoEndToTheSnapshotThatItsOriginalIsTaking() {
+    play(
+        run -> {
+          run.begin("1s");
+          var archive = new Archive(run.blobs());
+          var _ =
+              run.sendUntil(
+                  SnapshotRun.call("PUT", SnapshotRun.REPOSITORY + "/both?wait_for_completion", ""),
+                  () -> archive.ids().size() == 2);
+          long now = run.cluster.whole.time.millis();
+          var log = new Log(run.blobs());
+          Branch own = Branches.in(run.blobs()).all().getFirst();
+          log.append(own, now + 60_000, log.read(log.rounds().getLast())); // The original's.
+          run.pass(30);
+
+          assertThat(run.get(SnapshotRun.REPOSITORY + "/both")).contains("FAILED");
+          assertThat(archive.read(archive.ids()).getLast().end()).isNull();
+        });
+  }
+
+  /** The others may restart while it is frozen, and so write under a label that it never noted. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFrozenServerDoesNotMakeShippedRoundsPassForACopys(boolean othersRestart) {
+    new BackupScript(
+            _ -> new SimCluster.Shape(3, 3, 1, 1, 3, 2),
+            run -> {
+              run.begin("10s");
+              run.pass(12);
+              ServerProcess frozen = run.cluster.servers.getFirst();
+              List<ServerProcess> others = run.cluster.servers.subList(1, 3);
+              List<MemoryDisk> images = others.stream().map(each -> each.disk.backup()).toList();
+              frozen.node.pause();
+              run.pass(12);
+              if (othersRestart) {
+                others.forEach(ServerProcess::kill);
+                others.forEach(ServerProcess::start);
+                run.restartRouters(_ -> {});
+              }
+              long moment = run.add(2);
+              assertThat(ids(run, moment)).containsExactly(1, 2);
+              List<String> rounds = new Log(run.blobs()).rounds();
+              others.forEach(ServerProcess::kill);
+              IntStream.range(0, 2).forEach(i -> others.get(i).disk = images.get(i));
+              frozen.node.resume();
+              others.forEach(ServerProcess::start);
+              run.pass(40);
+              run.ok("POST", "/_evenkeel/accept_rollback", "");
+              run.pass(40);
+
+              assertThat(new Log(run.blobs()).rounds()).containsAll(rounds);
+              assertThat(ids(run, moment)).containsExactly(1, 2);
+              assertThat(ids(run, run.add(3))).containsExactly(1, 3);
+            })
+        .run();
   }
 
   /** What an idle copy of the cluster ships first. */
@@ -545,8 +650,10 @@ class LogAfterOldDisksTest {
         });
   }
 
-  @Test
-  void aServerThatKeptItsDiskVouchesOnlyForItsOwnGroups() {
+  /** It may join the other groups before the repository is back. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatKeptItsDiskVouchesOnlyForItsOwnGroups(boolean joins) {
     new BackupScript(
             _ -> new SimCluster.Shape(3, 6, 1, 2, 3, 2),
             run -> {
@@ -565,19 +672,37 @@ class LogAfterOldDisksTest {
                       .filter(each -> apart.involves(each.entryIn(cluster.map()).id()))
                       .findFirst()
                       .orElseThrow();
-              for (int i = 0; i < 3; i++) {
+              for (int i = 0; i < (joins ? 8 : 3); i++) {
                 restarted.kill();
                 run.pass(5);
                 restarted.start();
                 run.pass(10);
               }
-              whileStopped(
-                  run,
-                  () -> {
-                    MemoryDisk newest = kept.disk;
-                    images.run();
-                    kept.disk = newest;
-                  });
+              Runnable putBack =
+                  () ->
+                      whileStopped(
+                          run,
+                          () -> {
+                            MemoryDisk newest = kept.disk;
+                            images.run();
+                            kept.disk = newest;
+                          });
+              if (joins) {
+                run.unmounted(
+                    () -> {
+                      putBack.run();
+                      ServerProcess sameZone = cluster.servers.get(3);
+                      int lost = sameZone.entryIn(cluster.map()).id();
+                      sameZone.kill();
+                      run.pass(15);
+                      run.operator.order(new Command.DeclareLost(lost), _ -> {});
+                      run.pass(60);
+                      assertThat(cluster.map().groups())
+                          .allMatch(group -> group.inSyncServers().contains(keptId));
+                    });
+              } else {
+                putBack.run();
+              }
               run.pass(15);
               IntStream.rangeClosed(2, 9).forEach(run::add);
               run.pass(3);

@@ -198,6 +198,38 @@ class WrongClocksTest {
         .run();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDisagreementIsRememberedThroughALongOutageOfTheRepository(boolean restarts) {
+    new BackupScript(
+            _ -> new SimCluster.Shape(1, 2, 1, 4, 2, 1),
+            run -> {
+              var errors = run.cluster.whole.clockErrors;
+              run.begin("1s");
+              long before = run.add(2);
+              run.pass(3);
+              Runnable mount = run.unmount();
+              errors.put(run.cluster.servers.getFirst().address, Duration.ofMinutes(-5));
+              run.pass(3);
+              long during = run.add(3);
+              IntStream.range(4, 40).forEach(run::add);
+              errors.clear();
+              if (restarts) {
+                run.cluster.servers.forEach(ServerProcess::kill);
+                run.cluster.servers.forEach(ServerProcess::start);
+              }
+              run.pass(100);
+              mount.run();
+              run.pass(10);
+
+              assertThat(run.restore(during).toString()).contains("400", "the clocks disagreed");
+              assertThat(run.restoredUntil(before)).isEqualTo(2);
+              run.ok("DELETE", "/copy", "");
+              assertThat(run.restoredUntil(run.add(40))).isEqualTo(40);
+            })
+        .run();
+  }
+
   @Test
   void latestHasTheWritesFromBeforeAndAfterEveryClockWentBack() {
     play(
