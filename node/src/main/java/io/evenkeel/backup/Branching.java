@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps what a cluster writes to a repository on the {@link Branch} of its present history. A
- * branch goes on only if the {@link Witnesses} know its newest file. A cluster whose servers
- * have all restarted goes on under a new label, so a copy's files can be told from the original's. Every method blocks, and
- * throws a 503 if too few of them answer.
+ * branch goes on only if the {@link Witnesses} know its newest file. A cluster whose servers have
+ * all restarted goes on under a new label, so a copy's files can be told from the original's. Every
+ * method blocks, and throws a 503 if too few of them answer.
  */
 public record Branching(SnapshotParts parts, Archive archive) {
   private static final Logger LOG = LoggerFactory.getLogger(Branching.class);
@@ -161,7 +161,8 @@ public record Branching(SnapshotParts parts, Archive archive) {
 
   private void refuseIfSetAside(Branches branches, Branch last, Ends ends) {
     long nowMillis = parts.time().millis();
-    for (Branch rival : branches.all().subList(branches.all().indexOf(last), branches.all().size())) {
+    for (Branch rival :
+        branches.all().subList(branches.all().indexOf(last), branches.all().size())) {
       if (rival.cluster() == last.cluster()
           && branches.rivals().contains(rival)
           && nowMillis - Math.max(ends.of(last), rival.beganMillis()) < SILENCE.toMillis()

@@ -105,7 +105,8 @@ record Stranded(Branch branch, List<IndexId> indexes, List<SnapshotId> bases) {
         parts.jobs().known(RepositoryJob.Kind.LOG).stream()
                 .anyMatch(job -> job.id().equals(turn.job().id()) && !job.saved().isEmpty())
             && Branches.in(parts.archive(turn.job().repository()).blobs())
-                .newest(parts.coordination().map()).stream()
+                .newest(parts.coordination().map())
+                .stream()
                 .allMatch(each -> each.givenUpMillis() < each.beganMillis());
     Writes unfound = dated ? Writes.NONE : Writes.UNKNOWN;
     var byName = new TreeMap<String, String>();

@@ -110,14 +110,22 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
               () ->
                   archive.store(
                       turn.job().snapshot(), manifest, bodies, announceEnd(turn.job().snapshot())));
-      return Optional.of(new Archive.End(
-          end.millis(), end.manifest(), String.join(",", deleted), end.stored(), end.added()));
+      return Optional.of(
+          new Archive.End(
+              end.millis(), end.manifest(), String.join(",", deleted), end.stored(), end.added()));
     } catch (RuntimeException e) {
       turn.require();
       ApiException failure = Errors.explain(e);
       turn.note(failure);
-      return failure.type().equals(Branching.CONFLICT) ? Optional.empty() : Optional.of(new Archive.End(
-          parts.time().millis(), null, failure.reason(), Archive.Size.NONE, Archive.Size.NONE));
+      return failure.type().equals(Branching.CONFLICT)
+          ? Optional.empty()
+          : Optional.of(
+              new Archive.End(
+                  parts.time().millis(),
+                  null,
+                  failure.reason(),
+                  Archive.Size.NONE,
+                  Archive.Size.NONE));
     }
   }
 
@@ -195,7 +203,8 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
     Branch joined = new Branching(parts, archive).join();
     Branches branches = Branches.in(archive.blobs());
     if (joined.number() != branches.numberOf(id)) {
-      throw new ApiException(409, Branching.CONFLICT, "the cluster was put back from old disks meanwhile");
+      throw new ApiException(
+          409, Branching.CONFLICT, "the cluster was put back from old disks meanwhile");
     }
     Branch own = branches.of(id).orElse(Branch.UNLABELLED);
     long millis = parts.time().millis();

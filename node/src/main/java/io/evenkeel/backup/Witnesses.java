@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The servers and the coordinators, who note the time of each file of a {@link Branch} before it is
  * written. The coordinators prove that the cluster has a branch's history if they know its newest
- * file. A server proves it only for the copies of groups that it had in sync then, and has yet. Every method
- * blocks, and throws a 503 if too few answer.
+ * file. A server proves it only for the copies of groups that it had in sync then, and has yet.
+ * Every method blocks, and throws a 503 if too few answer.
  */
 record Witnesses(RouterMap coordination, Calls calls) {
   private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
@@ -53,7 +53,11 @@ record Witnesses(RouterMap coordination, Calls calls) {
     if (branch.equals(Branch.UNLABELLED)) {
       return;
     }
-    if (ask(coordination.map(), held -> new Witness.NoteFile(branch.label(), millis, held), heard -> heard.size() >= SERVERS_AWAITED).isEmpty()) {
+    if (ask(
+            coordination.map(),
+            held -> new Witness.NoteFile(branch.label(), millis, held),
+            heard -> heard.size() >= SERVERS_AWAITED)
+        .isEmpty()) {
       throw unanswered();
     }
     if (coordination.map().featureLevel() >= NotedFiles.LEVEL && coordination.isCoordinated()) {
@@ -79,11 +83,7 @@ record Witnesses(RouterMap coordination, Calls calls) {
       return OptionalLong.empty();
     }
     ClusterMap map = coordination.map();
-    Map<Integer, Testimony> heard =
-        ask(
-            map,
- branch,
-            some -> newest(some, map) >= fileMillis);
+    Map<Integer, Testimony> heard = ask(map, branch, some -> newest(some, map) >= fileMillis);
     if (newest(heard, map) >= fileMillis) {
       return OptionalLong.empty();
     }
@@ -130,7 +130,8 @@ record Witnesses(RouterMap coordination, Calls calls) {
         heard -> heard.values().stream().anyMatch(each -> each.livedMillis() > 0);
     ClusterMap map = coordination.map();
     // A silent server is not waited for. At worst the branch gets one more label.
-    long awaited = Math.max(SERVERS_AWAITED, map.servers().stream().filter(ServerInfo::live).count() - 1);
+    long awaited =
+        Math.max(SERVERS_AWAITED, map.servers().stream().filter(ServerInfo::live).count() - 1);
     return some.test(ask(map, branch, some.or(heard -> heard.size() >= awaited)));
   }
 
@@ -166,7 +167,9 @@ record Witnesses(RouterMap coordination, Calls calls) {
       Predicate<Map<Integer, Testimony>> enough) {
     var groups = new HashMap<Integer, List<Integer>>();
     for (Group group : map.groups()) {
-      group.inSyncServers().forEach(id -> groups.computeIfAbsent(id, _ -> new ArrayList<>()).add(group.id()));
+      group
+          .inSyncServers()
+          .forEach(id -> groups.computeIfAbsent(id, _ -> new ArrayList<>()).add(group.id()));
     }
     Function<ServerInfo, NodeRequest<Testimony>> requestTo =
         server ->

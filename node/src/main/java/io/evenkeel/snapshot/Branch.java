@@ -62,7 +62,12 @@ public record Branch(
   /** The same branch, for a cluster that has restarted since its last file, as any copy has. */
   public Branch relabelled(long lastMillis, long nowMillis) {
     return new Branch(
-        cluster, number, newLabel(), Math.max(nowMillis, lastMillis + 1), keptMillis, givenUpMillis);
+        cluster,
+        number,
+        newLabel(),
+        Math.max(nowMillis, lastMillis + 1),
+        keptMillis,
+        givenUpMillis);
   }
 
   private static String newLabel() {

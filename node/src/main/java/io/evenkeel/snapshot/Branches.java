@@ -11,8 +11,8 @@ import java.util.Set;
  * The branches in a repository, in order of number. Each is stored before any file of it, so list
  * them after the files that they are to place.
  *
- * @param rivals the labels that a copy of a cluster began while the cluster itself ran on. No log leads
- *     to them
+ * @param rivals the labels that a copy of a cluster began while the cluster itself ran on. No log
+ *     leads to them
  */
 public record Branches(List<Branch> all, List<Branch> rivals) {
   public static Branches in(Blobs blobs) {
@@ -45,7 +45,9 @@ public record Branches(List<Branch> all, List<Branch> rivals) {
 
   /** A rival's is negative and its own, so that its files are never read with any other's. */
   private int numberOf(Branch branch) {
-    return rivals.contains(branch) ? branch.label().hashCode() | Integer.MIN_VALUE : branch.number();
+    return rivals.contains(branch)
+        ? branch.label().hashCode() | Integer.MIN_VALUE
+        : branch.number();
   }
 
   public boolean isRivals(String file) {

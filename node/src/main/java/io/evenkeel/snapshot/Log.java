@@ -154,7 +154,10 @@ public record Log(Blobs blobs) {
     return rounds.subList((int) Math.max(0, earlier - 1), rounds.size());
   }
 
-  /** The file of the last round that passes a test, of those {@link #since} that time. A rival's do not count. */
+  /**
+   * The file of the last round that passes a test, of those {@link #since} that time. A rival's do
+   * not count.
+   */
   public Optional<String> newest(long snapshotMillis, Predicate<Round> test) {
     List<String> rounds = since(snapshotMillis, rounds());
     Branches branches = Branches.in(blobs);

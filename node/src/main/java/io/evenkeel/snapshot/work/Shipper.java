@@ -57,7 +57,11 @@ public record Shipper(
       return 0;
     }
     long millis = clock.millis();
-    return clock.dispute().filter(_ -> canBlur(map)).map(dispute -> -millis - dispute.aheadMillis()).orElse(millis);
+    return clock
+        .dispute()
+        .filter(_ -> canBlur(map))
+        .map(dispute -> -millis - dispute.aheadMillis())
+        .orElse(millis);
   }
 
   /** Whether some repository takes a log. */
