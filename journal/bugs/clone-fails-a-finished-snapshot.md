@@ -9,6 +9,8 @@ Kind: lost data
 
 **Cause.** The clone's map had the same job, which failed and wrote its end over the original's.
 
-**Fix.** A failure replaces no end.
+**Fix.** A cluster that has lost its branch writes no end, and the first end stands.
 
-**Test.** `ArchiveTest`.
+`253de182` let a success replace a failure. A sweep between the two would have deleted the layers of a snapshot that then succeeded.
+
+**Test.** `LogAfterOldDisksTest.aCopyWritesNoEndToTheSnapshotThatItsOriginalIsTaking`, `ArchiveTest`.

@@ -1,6 +1,6 @@
 # One round from a clone hid all the original's later writes
 
-Status: open
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of backups.
@@ -9,6 +9,8 @@ Kind: lost data
 
 **Cause.** The clone knew the newest file, so it added a round, with the higher epochs of its restart. A replay took every later stretch for old news. The original looked for foreign files only in its first three rounds.
 
-**Fix.** Every round looks at the branch's `.head`, and [drops a copy's rounds](../log-timelines.md#two-running-copies).
+**Fix.** A cluster that has restarted writes under a new label, and the original [sets the copy's aside](../log-timelines.md#two-running-copies).
 
-**Test.** `LogAfterOldDisksTest.aRoundThatACopyAddsToTheBranchHidesNoLaterWrite`.
+The first fix, `253de182`, guessed which rounds were the copy's and [deleted them](paused-server-deletes-shipped-rounds.md). It left a moment refused in 2 of 5 runs. That was not traced, and went with the guess.
+
+**Test.** `LogAfterOldDisksTest.aClusterThatHasRestartedWritesUnderANewLabelAsACopyWould`, `aRoundThatACopyAddsToTheBranchHidesNoWrite` and `aCopyWhoseLabelIsSetAsideShipsNoMore`. The simulator runs one cluster, so each plays one side.

@@ -9,6 +9,6 @@ Kind: wrong answer
 
 **Cause.** Any recent branch passed for a copy's, if the witnesses knew all of the one before.
 
-**Fix.** A server must also have been running ever since that one's last file.
+**Fix.** All but one of each group's members must also have been running ever since that one's last file.
 
 **Test.** `LogAfterOldDisksTest.aQuickReturnToTheNewestDisksKeepsTheHistoryBetween`.
