@@ -35,6 +35,8 @@ A member that was away can replay the log without a pin. Sending pins with the l
 | A cursor that goes back can forget all places | A retry and the next page undid each other's work for good. | Places are forgotten only behind all recent pages. |
 | A view can go soon after its last hit | The closing, empty page still searched it, and a slow client got a 404. | That page uses no view. |
 
+Of 250 further seeds, one ended a scroll with a 404. Its group had two members: one's disk was failing at the start, and the other was then declared lost.
+
 ## Cost
 
 400,000 listings of 40 words on three servers and a router, which shared four cores of a busy host with the client. Pages have 1,000 hits, and each figure is one run.

@@ -17,7 +17,8 @@ At first numbering then started at random, and every cursor in order of score wa
 
 A change of an index's analysis or fields first shifted its marks by a hash, so a cursor from before was taken for a kept one up to once in 65,000 times.
 From feature level 17, each such change adds 512 to a mark, and a root leaps by multiples of 512. So an older mark names a version at least 512 before its own, and only 256 are kept.
-For 30 minutes after the level has risen, routers still take the hashed marks.
+A router still takes hashed marks for 30 minutes after it starts or sees the level rise, and that leaves the old chance for as long.
+At first only the rise counted, so the router that was upgraded last refused the cursors of the others.
 
 Chance is left for a cursor of another index or edition, where a root has no note, and once 24 bits have wrapped: at most once in 65,000 times. A search that weighs no term errs once in 16 million.
 

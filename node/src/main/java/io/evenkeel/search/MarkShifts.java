@@ -9,7 +9,6 @@ import io.evenkeel.statistics.Statistics;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a mark adds to the version of its statistics. Every other change to a search's scores adds a
@@ -30,8 +29,10 @@ final class MarkShifts {
   private final Clock clock;
   private volatile int level;
 
-  /** When this router saw the level rise from the one before, if it did. */
-  private volatile @Nullable Long roseNanos;
+  /** When this router first knew of the level. It may have risen just before the router started. */
+  private volatile long knownNanos;
+
+  private volatile boolean sawItRise;
 
   MarkShifts(Clock clock, MapSource maps) {
     this.clock = clock;
@@ -40,23 +41,22 @@ final class MarkShifts {
   }
 
   private synchronized void follow(ClusterMap map) {
-    if (level == LEVEL - 1 && map.featureLevel() >= LEVEL) {
-      roseNanos = clock.nowNanos();
+    if (level < LEVEL && map.featureLevel() >= LEVEL) {
+      knownNanos = clock.nowNanos();
+      sawItRise = level == LEVEL - 1;
     }
     level = map.featureLevel();
   }
 
-  private boolean isBelowOrRoseWithin(Duration time) {
-    if (level < LEVEL) {
-      return true;
-    }
-    Long rose = roseNanos;
-    return rose != null && clock.nowNanos() - rose < time.toNanos();
+  private boolean isKnownForUnder(Duration time) {
+    return clock.nowNanos() - knownNanos < time.toNanos();
   }
 
   /** That of a new cursor. */
   long given(Scoring scoring) {
-    return isBelowOrRoseWithin(STILL_GIVEN) ? hashed(scoring) : counted(scoring);
+    return level < LEVEL || (sawItRise && isKnownForUnder(STILL_GIVEN))
+        ? hashed(scoring)
+        : counted(scoring);
   }
 
   /** Those that a client's cursor may have. */
@@ -64,7 +64,7 @@ final class MarkShifts {
     if (level < LEVEL) {
       return List.of(hashed(scoring));
     }
-    return isBelowOrRoseWithin(STILL_TAKEN)
+    return isKnownForUnder(STILL_TAKEN)
         ? List.of(counted(scoring), hashed(scoring))
         : List.of(counted(scoring));
   }

@@ -76,6 +76,20 @@ class MarkShiftsTest {
     assertThat(shifts.taken(scoring)).containsExactly(after);
   }
 
+  /** The level rises as soon as the last old router has stopped. */
+  @Test
+  void aRouterThatStartsJustAfterTheRiseTakesTheOthersCursors() {
+    Scoring scoring = scoring(definition);
+    maps.rise(MarkShifts.LEVEL - 1);
+    maps.rise(MarkShifts.LEVEL);
+    var late = new MarkShifts(() -> nowNanos, maps);
+
+    assertThat(late.taken(scoring)).contains(shifts.given(scoring));
+    assertThat(shifts.taken(scoring)).contains(late.given(scoring));
+    nowNanos += Duration.ofMinutes(31).toNanos();
+    assertThat(late.taken(scoring)).containsExactly(shifts.given(scoring));
+  }
+
   private static Scoring scoring(String definition) {
     return new Scoring(new IndexInfo(1, "jobs", definition, 1, 0), new ScoreBasis(0, true, 0));
   }
