@@ -208,11 +208,11 @@ public record Branching(SnapshotParts parts, Archive archive) {
       return labels.stream().mapToLong(this::of).max().orElseThrow();
     }
 
-    /** The last label, and those of its branch that have had a file since it was begun by proof. */
+    /** The last label, and any of its branch that has a later file. */
     List<Branch> open(List<Branch> line) {
       Branch last = line.getLast();
       return line.reversed().stream()
-          .filter(label -> label.number() == last.number() && of(label) >= last.beganMillis())
+          .filter(label -> label.number() == last.number() && of(label) >= of(last))
           .toList();
     }
   }

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +35,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The servers and the coordinators, who note the time of each file of a {@link Branch} before it is
  * written. The coordinators prove that the cluster has a branch's history if they know its newest
- * file. A server proves it only for the copies of groups that it had in sync then, and has yet.
- * Every method blocks, and throws a 503 if too few answer.
+ * file. A server proves it only for the copies of groups in which it had every write then, and has
+ * yet. Every method blocks, and throws a 503 if too few answer.
  */
 record Witnesses(RouterMap coordination, Calls calls) {
   private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
@@ -55,6 +56,7 @@ record Witnesses(RouterMap coordination, Calls calls) {
     }
     if (ask(
             coordination.map(),
+            Group::holders,
             held -> new Witness.NoteFile(branch.label(), millis, held),
             heard -> heard.size() >= SERVERS_AWAITED)
         .isEmpty()) {
@@ -92,9 +94,15 @@ record Witnesses(RouterMap coordination, Calls calls) {
         || map.groups().stream().anyMatch(group -> map.serving(group).isEmpty())) {
       throw unanswered();
     }
-    return map.featureLevel() >= NotedFiles.LEVEL && coordinatorsKnow(branch, fileMillis)
-        ? OptionalLong.empty()
-        : OptionalLong.of(newest(heard, map));
+    if (map.featureLevel() >= NotedFiles.LEVEL && coordinatorsKnow(branch, fileMillis)) {
+      return OptionalLong.empty();
+    }
+    // A member that is catching up will either be in sync with its note, or lose that with its
+    // copy.
+    if (map.featureLevel() >= Witness.LEVEL && newest(heard, map, Group::members) >= fileMillis) {
+      throw unanswered();
+    }
+    return OptionalLong.of(newest(heard, map));
   }
 
   private boolean coordinatorsKnow(Branch branch, long fileMillis) {
@@ -112,11 +120,23 @@ record Witnesses(RouterMap coordination, Calls calls) {
   }
 
   private static long newest(Map<Integer, Testimony> heard, ClusterMap map) {
-    return map.groups().stream().mapToLong(group -> newest(heard, group)).min().orElse(0);
+    return newest(heard, map, _ -> List.of());
   }
 
-  private static long newest(Map<Integer, Testimony> heard, Group group) {
-    return group.inSyncServers().stream()
+  private static long newest(
+      Map<Integer, Testimony> heard, ClusterMap map, Function<Group, List<Integer>> others) {
+    return map.groups().stream()
+        .mapToLong(group -> newest(heard, group, with(others, group)))
+        .min()
+        .orElse(0);
+  }
+
+  private static Stream<Integer> with(Function<Group, List<Integer>> others, Group group) {
+    return Stream.concat(group.inSyncServers().stream(), others.apply(group).stream()).distinct();
+  }
+
+  private static long newest(Map<Integer, Testimony> heard, Group group, Stream<Integer> servers) {
+    return servers
         .map(heard::get)
         .filter(Objects::nonNull)
         .mapToLong(each -> each.millisFor(group.id()))
@@ -157,18 +177,23 @@ record Witnesses(RouterMap coordination, Calls calls) {
 
   private Map<Integer, Testimony> ask(
       ClusterMap map, Branch branch, Predicate<Map<Integer, Testimony>> enough) {
-    return ask(map, held -> new Witness.AskNewestFile(branch.label(), held), enough);
+    return ask(
+        map, Group::members, held -> new Witness.AskNewestFile(branch.label(), held), enough);
   }
 
-  /** Asks every running server, and gives the answers by server as soon as they are enough. */
+  /**
+   * Asks every running server, and gives the answers by server as soon as they are enough.
+   *
+   * @param others those to ask about a group, besides its in-sync set
+   */
   private Map<Integer, Testimony> ask(
       ClusterMap map,
+      Function<Group, List<Integer>> others,
       Function<Witness.@Nullable Held, NodeRequest<Testimony>> request,
       Predicate<Map<Integer, Testimony>> enough) {
     var groups = new HashMap<Integer, List<Integer>>();
     for (Group group : map.groups()) {
-      group
-          .inSyncServers()
+      with(others, group)
           .forEach(id -> groups.computeIfAbsent(id, _ -> new ArrayList<>()).add(group.id()));
     }
     Function<ServerInfo, NodeRequest<Testimony>> requestTo =

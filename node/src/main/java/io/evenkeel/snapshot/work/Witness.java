@@ -25,7 +25,7 @@ public final class Witness {
   /** The first level at which notes are for groups, and a server says since when it has run. */
   public static final int LEVEL = 17;
 
-  /** The groups in which the router's map has a server in sync. Its own map may be stale. */
+  /** The groups that a server is to answer for, by the router's map. Its own may be stale. */
   public record Held(List<Integer> groups, Ranges ranges) {}
 
   /** Has the server note a file of that time, which is about to be written. */

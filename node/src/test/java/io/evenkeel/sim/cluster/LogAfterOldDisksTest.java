@@ -503,6 +503,26 @@ class LogAfterOldDisksTest {
         });
   }
 
+  @Test
+  void anEarlierLabelNeedsNoProofOnceTheLastHasALaterFile() {
+    play(
+        run -> {
+          run.begin("1s");
+          Branch first = Branches.in(run.blobs()).all().getFirst();
+          whileStopped(run, () -> {});
+          run.pass(15);
+          // Nobody who is left noted it, as with a snapshot that spanned the restart.
+          long unnoted = run.cluster.whole.time.millis();
+          new Log(run.blobs()).append(first, unnoted, new Log.Round(List.of()));
+          run.pass(3);
+          long moment = run.add(2);
+          run.restartRouters(_ -> {});
+
+          assertThat(Branches.in(run.blobs()).all()).allMatch(each -> each.number() == 0);
+          assertThat(ids(run, moment)).containsExactly(1, 2);
+        });
+  }
+
   /** The original learns of the copy in its next round, in a restore, or on another router. */
   @ParameterizedTest
   @ValueSource(strings = {"round", "restore", "router"})

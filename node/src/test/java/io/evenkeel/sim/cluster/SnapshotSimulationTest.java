@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotSimulationTest {
   private static final int FIRST = Integer.getInteger("sim.first", 0);
@@ -24,6 +26,15 @@ class SnapshotSimulationTest {
   void soItIsWhenTheLogIsUpsetAndAnIndexIsRestoredInPlace() {
     assertThat(runSeeds(UpsetSnapshotRun::new).of(UpsetSnapshotRun.IN_PLACE))
         .isGreaterThanOrEqualTo(SEEDS);
+  }
+
+  /** In these a file is noted between two restarts, while the coordinators do not answer. */
+  @ParameterizedTest
+  @ValueSource(ints = {1038, 1049, 1054})
+  void aGroupThatRecoversOnAnotherMemberBeginsNoBranch(int seed) {
+    var run = new UpsetSnapshotRun(seed);
+    run.run();
+    assertThat(run.tally.of(SnapshotRun.MOMENTS)).isPositive();
   }
 
   private static Tally runSeeds(IntFunction<SnapshotRun> runs) {
