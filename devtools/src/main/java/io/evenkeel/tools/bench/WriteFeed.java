@@ -99,6 +99,9 @@ final class WriteFeed {
       long dueNanos,
       boolean probed,
       StepTally tally) {
+    if (bulk.isEmpty()) {
+      return;
+    }
     long resent = sender.send(bulk);
     long now = System.nanoTime();
     entries.forEach(entry -> entry.acknowledged(now));

@@ -119,6 +119,14 @@ class BenchIT {
     assertThat(count("")).isBetween(1_800, 1_997);
   }
 
+  @Test
+  void driftGoesOnOnceItsServerHasNothingLeftToDelete() throws IOException {
+    Result result =
+        bench("--warm-up 0 --seconds 6 --rate 40 --writes-per-second 600 --workload drift");
+
+    assertThat(result.firstStep().orElseThrow().count(Outcome.WRONG)).isZero();
+  }
+
   private int count(String parameters) {
     cluster.send("POST", "/bench/_refresh", "").orThrow();
     return cluster.send("GET", "/bench/_count" + parameters, "").json().get("count").asInt();
