@@ -10,7 +10,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The load rule](load-rule.md)
 - [Who places a listing](who-places.md)
 - [How counts, means and the word list stay current](word-counts.md)
-- [When to move a listing](when-to-move.md)
+- [When to move a listing](when-to-move.md), and [not for words that are high by chance](chance-risers.md)
 - [Making writes wait for balance](waiting-for-balance.md), and [the one rule](one-rule-for-waiting.md) that replaced it
 - [Claims on each server's room](claims-on-room.md), which replaced that, and what a move costs
 - [Ending the collapse of writes](ending-the-collapse-of-writes.md), and [refusing only those that do not fit](write-queues.md)
@@ -28,6 +28,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Laying out the record store](record-store.md)
 - [Storing each id's dates, and headers for moves](stamps.md)
 - [A write that is held up gives way, and one that races need not](held-up-writes.md)
+- [A late write is superseded, and nobody guesses whether its client is gone](order-of-arrival.md)
 - [A request is bound to its name's meanings, and changes keep their order](names-and-changes.md)
 - [Two histories of the map are never merged](forked-maps.md)
 - [`latest` is a place in the log](latest-is-a-place.md)

@@ -9,8 +9,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Fixed, but for an assumption |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
-| [A given-up write of a new id outlived a later delete by query](given-up-write-follows-delete-by-query.md) | Partly fixed |
-| [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | Open |
+| [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | No fix is possible |
 | [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Fixed, but for an assumption |
 | [The advice for a table with two columns of ids overwrote rows](advised-id-field-overwrites-namesakes.md) | Fixed |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
@@ -26,6 +25,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A delete by query can delete a listing that a later update found unchanged](by-query-forgets-later-noops.md) | Fixed |
 | [A write by query took more listings once a new field was mapped](by-query-widens-at-a-new-field.md) | Fixed |
 | [`certify` overwrote another authority's certificate and key](certify-replaces-bought-certificate.md) | Fixed |
+| [A clone turned a successful snapshot into a failed one](clone-fails-a-finished-snapshot.md) | Fixed |
+| [One round from a clone hid all the original's later writes](clone-hides-the-originals-writes.md) | Fixed |
 | [`exists` missed a completion without letters](completion-of-digits-does-not-exist.md) | Fixed |
 | [`--content-ids` was ignored for rows with an `_id`](content-ids-are-ignored.md) | Fixed |
 | [A server deleted its copy of a group before the new one was whole](copy-wipes-last-disk.md) | Fixed |
@@ -51,6 +52,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A deletion that was given up at a frozen router erased a later index](given-up-deletion-erases-the-new-index.md) | Fixed |
 | [An index's deletion was carried out after its client had hung up](given-up-index-change-lands-late.md) | Fixed |
 | [A task started after its client had hung up](given-up-task-deletes-later-write.md) | Fixed |
+| [A given-up write of a new id outlived a later delete by query](given-up-write-follows-delete-by-query.md) | Fixed |
 | [A held-up write outlives the deletion of its index, if its alias is then put on another](given-up-write-follows-its-alias-past-a-wipe.md) | Fixed |
 | [Health was green while groups lacked a zone](green-before-zones-are-whole.md) | Fixed |
 | [Health was green without asking the servers](green-without-asking-servers.md) | Fixed |
@@ -63,6 +65,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` overwrote another employer's listings, and read 45.000 as 45](k6-load-guesses-wrongly.md) | Fixed |
 | [`declare-lost` gives up servers that are only cut off](k7-running-servers-are-declared-lost.md) | Fixed |
 | [Two coordinators go on leading after a partition heals](k7-two-maps-go-on.md) | Fixed |
+| [A server that kept its disk vouched for groups that it had joined since](kept-server-joins-the-old-groups.md) | Fixed |
+| [One server that kept its disk let a branch go on with used epochs](kept-server-vouches-for-used-epochs.md) | Fixed |
 | [A large bulk at a frozen router looked new, and undid later writes](large-bulk-at-frozen-router-looks-new.md) | Fixed |
 | [The steps for a damaged group threw away its only copy](last-holder-is-not-waited-for.md) | Fixed |
 | [A damaged last copy was thrown away if nobody had pooled it](last-holder-still-thrown-away.md) | Fixed |
@@ -111,10 +115,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A write that got a 500 was applied after a later noop, 404 or write by query](outcomes-before-unknown-writes.md) | Fixed |
 | [Two exports to one file destroyed it](overlapping-exports.md) | Fixed |
 | [A router that was paused through a restore of the map gave its lost steps to a server, or kept them](paused-router-feeds-lost-steps.md) | Fixed |
+| [A frozen server made a cluster delete its own shipped rounds](paused-server-deletes-shipped-rounds.md) | Fixed |
 | [The saved pins had question marks if the locale was not installed](pins-saved-as-question-marks.md) | Fixed |
 | [A power cut after a command's success left empty certificates, or no export](power-cut-after-success.md) | Fixed |
 | [Query strings and `multi_match` found other listings than OpenSearch's](query-string-differences.md) | Fixed |
 | [A reindex followed its destination alias after it had started](reindex-follows-a-moved-alias.md) | Fixed |
+| [A reindex's copy superseded the write that it had missed](reindex-supersedes-a-write-that-it-missed.md) | Fixed |
 | [A returning lost server dropped its deletes, and edits that a reloaded backup hid](reloaded-backup-hides-returning-edits.md) | Fixed |
 | [A group started again empty, though a server had its listings](replaced-member-not-asked.md) | Fixed |
 | [Parts of a request were dropped or garbled without a word](requests-read-in-part.md) | Fixed |
@@ -144,7 +150,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router that was frozen for under half a second brought deleted listings back](short-freeze-revives-deleted.md) | Fixed |
 | [A delete of what is unlike a text took the listings that were like it](similar-listings-are-deleted.md) | Fixed |
 | [A null alias filter, or a size of 0, let a delete take every listing](slips-delete-everything.md) | Fixed |
+| [Under restored coordinators, a stale server evicted the current ones](stale-server-evicts-the-current-ones.md) | Fixed |
 | [A server that was down before all others were lost passes for an old disk](stale-survivor-passes-for-an-old-disk.md) | Fixed |
+| [A streamed bulk's line was superseded by a write that its client had seen](streamed-bulk-is-superseded.md) | Fixed |
+| [A superseded upsert lost the fields that it would have created](superseded-upsert-loses-its-fields.md) | Fixed |
 | [A suspended machine could answer on an ended lease](suspended-machine.md) | Fixed |
 | [Deleting a snapshot erased a repository in a subfolder](sweep-wipes-inner-repository.md) | Fixed |
 | [A takeover whose reply was lost ended the log](takeover-drops-the-log.md) | Fixed |
@@ -205,6 +214,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Facets showed an older version than the hits, and than the client's own edit](facets-show-older-versions.md) | Fixed |
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
 | [A few servers could confirm a router's old map](few-servers-confirm-an-old-map.md) | Fixed |
+| [A client that kept the first scroll id got one page for ever](first-scroll-id-never-ends.md) | Fixed |
 | [A moment whose definitions were forgotten got later ones](forgotten-definitions-are-guessed.md) | Fixed |
 | [With a decay from now, search_after repeated listings](fresh-first-pages-repeat.md) | Fixed |
 | [A snapshot taken just after a return to old disks gets writes that were given up](fresh-snapshot-gets-given-up-writes.md) | Fixed |
@@ -271,6 +281,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [The `term` suggester took rare words for misspellings](rare-words-are-corrected.md) | Fixed |
 | [`_redefine` built nothing for a filter that was listed in one string](redefine-skips-listed-filter.md) | Fixed |
 | [A redefinition succeeded, and stored listings still lacked fields](redefinition-leaves-fields-unindexed.md) | Fixed |
+| [A redefinition widened a scroll in order of id](redefinition-widens-a-scroll.md) | Fixed |
 | [A write's `refresh` covered only its own group](refresh-covers-one-group.md) | Fixed |
 | [A reindex copied listings that its query excluded](reindex-copies-what-its-query-excludes.md) | Fixed |
 | [A feed without ids was doubled after an upgrade](reload-after-upgrade-duplicates.md) | Fixed |
@@ -286,10 +297,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
 | [A scroll that began after a power cut lacked listings](scroll-after-a-power-cut-lacks-listings.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
-| [One page of a scroll shows a listing twice](scroll-page-shows-a-listing-twice.md) | Fixed |
 | [A sorted scroll dropped or doubled edited listings](scroll-drops-edited-listings.md) | Fixed |
-| [A client that kept the first scroll id got one page for ever](first-scroll-id-never-ends.md) | Fixed |
-| [A redefinition widened a scroll in order of id](redefinition-widens-a-scroll.md) | Fixed |
+| [One page of a scroll shows a listing twice](scroll-page-shows-a-listing-twice.md) | Fixed |
 | [A scroll with a facet and a suggester ended after one page](scroll-with-suggest-ends-after-a-page.md) | Fixed |
 | [A search that met an index's deletion stalled, and failed if it then met a second](search-fails-at-alias-switch.md) | Fixed |
 | [A search showed a hit whose new field its query excludes](search-shows-excluded-listing.md) | Fixed |
@@ -297,6 +306,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A second restart left acknowledged listings out of searches](second-restart-hides-listings.md) | Fixed |
 | [A server that was stopped while it rejoined hid listings from searches for good](second-stop-hides-listings.md) | Fixed |
 | [Searches of several indexes were refused as mapped differently when they were not](several-indexes-falsely-refused.md) | Fixed |
+| [A quick return to the newest disks hid the history between](short-return-loses-its-branch.md) | Fixed |
 | [`more_like_this` found nothing through a pattern of fields](similar-jobs-by-field-pattern.md) | Fixed |
 | [Adding servers left listings doubled, and deleted ones back, in searches](split-doubles-and-revives-listings.md) | Fixed |
 | [A new Java or Lucene left stale terms in the search index](stale-terms-after-a-new-java.md) | Fixed |
@@ -304,6 +314,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [An old snapshot stood in for an index that was rebuilt before an upgrade](successor-from-before-upgrade-is-hidden.md) | Fixed |
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
+| [Two machines forgot that their clocks had disagreed](two-clocks-forgotten-in-an-outage.md) | Fixed |
 | [Two running copies of a cluster took each other's log](two-copies-share-a-log.md) | Fixed |
 | [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
@@ -457,6 +468,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [The status page's test waited for a browser that did not exit](browser-does-not-exit.md) | Fixed |
 | [Tests added up counts that were read while listings moved](counts-read-in-turn.md) | Fixed |
+| [`bench` failed once `drift` had emptied its server](drift-sends-an-empty-bulk.md) | Fixed |
 | [`verify` took any 404 for success, and never sent some kinds of request](gaps-in-verify.md) | Fixed |
 | [Tests had been loosened, or ran too few seeds](loosened-tests.md) | Fixed |
 | [A test expected a word's name to go at the instant that its bulk ended](name-outlasts-the-bulk.md) | Fixed |
@@ -466,14 +478,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [A router reminded servers of the other side of a fork](reminders-outlive-a-fork.md) | Fixed |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Open |
 | [Cold small servers are slow](k21-cold-small-servers.md) | Open |
-| [Writes to one busy id get 429s on starved cores](k22-busy-id-on-small-cores.md) | Partly fixed |
 | [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
-| [A very slow bulk gives way to a delete that came before it](reload-gives-way-to-its-earlier-delete.md) | Open |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [`bench` used connections as the router closed them](bench-meets-closed-connections.md) | Fixed |
@@ -510,6 +519,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Fixed |
 | [An idle router's write was refused for a request that had ended before it began](idle-router-gets-false-429.md) | Fixed |
 | [The official Java client threw on a finished redefinition's task](java-client-cannot-read-redefinition.md) | Fixed |
+| [Writes to one busy id get 429s on starved cores](k22-busy-id-on-small-cores.md) | Fixed |
 | [Starved servers were evicted, and new ones marked down](k23-starved-servers-are-evicted.md) | Fixed |
 | [Smaller stalls](k26-smaller-stalls.md) | Fixed |
 | [Drains and redefinitions gave up levelling, and went ahead above 1.3x](k34-levelling-is-given-up.md) | Fixed |
@@ -519,6 +529,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router never told the keepers a mark again](keepers-not-told-again.md) | Fixed |
 | [Rewriting `snapshots.json` ended a restore](key-change-ends-a-restore.md) | Fixed |
 | [Many large pages at once came back short, and named healthy servers](large-pages-name-healthy-servers.md) | Fixed |
+| [The last machine could declare no server lost](last-machine-takes-no-change.md) | Fixed |
 | [A moment that a late log had yet to reach got a 400](late-log-refuses-for-good.md) | Fixed |
 | [Bulks got 429s for a later request that there had not been](later-request-falsely-seen.md) | Fixed |
 | [After a leader's pause, the later of two edits was refused](later-write-is-refused-as-earlier.md) | Fixed |
@@ -555,13 +566,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A redefinition refused single writes, and switched at 1.45x](redefinition-refuses-writes-and-ends-uneven.md) | Fixed |
 | [While one index was rebuilt, the others refused writes by query](refresh-waits-for-another-index.md) | Fixed |
 | [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |
+| [A relay with few frames waited for a frozen server, seconds after a slow spell](relay-stays-strained.md) | Fixed |
 | [The release archive had broken links, and unpacked where the systemd unit does not look](release-archive.md) | Fixed |
+| [A very slow bulk gives way to a delete that came before it](reload-gives-way-to-its-earlier-delete.md) | Fixed |
+| [A router reminded servers of the other side of a fork](reminders-outlive-a-fork.md) | Fixed |
 | [New servers passed for old disks once one had restarted](replaced-servers-pass-for-old-disks.md) | Fixed |
 | [A restarted router stayed yellow for good](restarted-router-stays-yellow.md) | Fixed |
 | [`load` gives up on a dead router while the one that is resting is well](resting-router-starves-load.md) | Fixed |
 | [A restore under the name of the index's own alias failed](restore-under-its-alias-name.md) | Fixed |
 | [A restored map lost the pins that were made after its backup](restored-map-loses-pins.md) | Fixed |
 | [Bulks of updates with retries refused one another](retried-updates-get-429.md) | Fixed |
+| [A lost server that returned under restored coordinators stood idle](returned-server-is-lost-again.md) | Fixed |
 | [A returning server failed a redefinition for a listing that had been mended](returning-server-fails-a-redefinition.md) | Fixed |
 | [A rolling restart ends a scroll that has deferred listings](rolling-restart-ends-a-scroll.md) | Fixed |
 | [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Fixed |
