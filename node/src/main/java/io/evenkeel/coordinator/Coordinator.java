@@ -18,6 +18,7 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Network;
@@ -108,6 +109,9 @@ public final class Coordinator {
       throw new IllegalArgumentException(
           network.self() + " is not one of the coordinators " + cluster.coordinators() + ".");
     }
+    // The last release starts on a level that this one does not read, and must rise to elect
+    // anyone.
+    network.level().raise(FeatureLevel.OLDEST);
     var coordinator = new Coordinator(cluster, index, tuning, disk, loop, network, calls);
     network.listen(RaftPacket.class, loop, (_, packet) -> coordinator.receive(packet));
     network.listen(Probe.Offer.class, loop, (from, _) -> coordinator.passOffer(from));

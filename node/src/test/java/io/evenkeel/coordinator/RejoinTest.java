@@ -6,8 +6,10 @@ import io.evenkeel.coordinator.RaftPacket.Append;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.sim.SimCoordinators;
+import io.evenkeel.wire.ByteReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +65,19 @@ class RejoinTest {
           .as("seed %d", rig.world.seed())
           .contains("first", "kept", "later");
     }
+  }
+
+  @Test
+  void oneThatHasNoLeaderYetTellsTheLastReleaseWhichLevelToSpeak() {
+    SimCoordinators all = new Rig(1, 3).coordinators;
+    IntStream.range(0, all.count()).forEach(all::kill);
+    all.disk(0).replace(EMPTY);
+    all.start(0);
+    var lastRelease = new FeatureLevel(FeatureLevel.OLDEST - 1, FeatureLevel.OLDEST);
+
+    lastRelease.read(new ByteReader(all.node(0).level().encode(new FeatureLevel.Notice())));
+
+    assertThat(lastRelease.current()).isEqualTo(FeatureLevel.OLDEST);
   }
 
   private static void forEachSeed(Consumer<Split> scenario) {
