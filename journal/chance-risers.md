@@ -21,12 +21,15 @@ Six servers with 500,000 listings shared 8 cores with a router, at 16,000 search
 | | A and B | 42; 39; 30 |
 
 So A is the whole gain here, and **B gained nothing by itself**. That test was a poor one for B: at 50 writes a second the word reached a mean of only 6, and never became a riser.
-B stays for a riser that really is uneven. An earlier trial of B alone, in one run, had a p99 of 106 to 139 ms against 1.6 to 1.9 s.
+An earlier trial of B alone, in one run, had a p99 of 106 to 139 ms against 1.6 to 1.9 s.
+
+**We kept A, and took B out again.** With B, the hollowed server of the earlier bug ended at 1.16x to 1.20x in six runs, but at 1.78x in a seventh, on a crowded machine. The word was over A's threshold then, so it was wanted, and was moved too slowly.
+B rests fifteen times as long as a read took, which makes it the likely cause, but that run was not repeated. A alone ended at 1.14x to 1.27x in five runs.
 
 ## The price
 
 An untracked word may sit four deviations high: 1.7x at a mean of 32, and 1.4x at 100. With 60,000 listings and `drift` at 600 writes a second, in one run, the word was at 1.48x of a mean of 32,
-at 1.19x when it became tracked at a mean of 61, and at most 1.21x from then on. The hollowed server of the earlier bug now ends at 1.16x, where it ended at 1.05x.
+at 1.19x when it became tracked at a mean of 61, and at most 1.21x from then on. That run had B too.
 
 ## Left
 

@@ -19,7 +19,7 @@ A whole cluster that is put back from old disks uses map versions, index numbers
 | When to branch | When the disks went back | At every start of the cluster, each group would have to record its marks before its first write. |
 | Where the new log begins | At a hidden snapshot | Replaying the old branch up to the fork needs those marks. |
 | Some server kept its disk | It vouches for its own groups only | We first let any one server prove the branch, since it gives the map back. But it [stores the map only when its own groups change](bugs/kept-server-vouches-for-used-epochs.md). Storing every version would cost each of 2,000 servers a whole map for each round. |
-| What a server's note covers | From level 17, the groups in which the router's map has it in sync or as a holder, for as long as it keeps those copies. If only a member that is catching up has the note, the router waits for it. `FileNotes` counts each group's copies, and the count is part of a note's key. | Notes of the in-sync set alone began a branch needlessly in 4 of 60 seeds: after a restart that set is one server, and the next restart may choose another. One note for the server [vouched for groups that it copied from old disks later](bugs/kept-server-joins-the-old-groups.md). A note in each group's log would travel with the copy, but wakes every idle group in each round, and changes the store's format. |
+| What a server's note covers | From level 17, the groups in which the router's map has it in sync or as a holder, for as long as it keeps those copies. If only a member that is catching up has the note, the router waits for it. `FileNotes` counts each group's copies, and the count is part of a note's key. | Notes of the in-sync set alone began a branch needlessly in 3 of 60 seeds: after a restart that set is one server, and the next restart may choose another. One note for the server [vouched for groups that it copied from old disks later](bugs/kept-server-joins-the-old-groups.md). A note in each group's log would travel with the copy, but wakes every idle group in each round, and changes the store's format. |
 | Every server began empty | The same, if the coordinators know the newest file | Three guesses did this before: that every server had started empty since, that no index had come back from a deletion, and that no mark had fallen within an epoch. Each was added for one bug. Together they still [dropped shipped writes](bugs/stale-survivor-passes-for-an-old-disk.md) and [mixed histories](bugs/old-map-and-new-servers-hide-later-writes.md). |
 | `latest` where no server dated its writes | The new branch, if every range has taken as many writes as the old one has | Refusing until the next write would hit every plain upgrade from `2e4dda70`. An index that is not behind has either lost nothing or been used since. |
 | Some running server is silent, and no other knows | Wait | A plain restart would pass for a return. |

@@ -390,6 +390,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A search waited 30 s for replies that were lost with a connection](lost-replies-hang-search.md) | Fixed |
 | [`docvalue_fields` in many formats ended a router](many-formats-kill-the-router.md) | Fixed |
 | [One bad bit in the header of map.log kept a coordinator from starting](map-log-header-damage.md) | Fixed |
+| [A cluster that restarted in the middle of an upgrade never came back](mixed-coordinators-never-restart.md) | Fixed |
 | [A bulk waited for silent coordinators once for each listing with a new field](new-field-bulk-hangs.md) | Fixed |
 | [One small listing in each of many n-gram indexes ended the servers at every start](ngram-indexes-kill-servers.md) | Fixed |
 | [Disks with no free inodes ended searches, while writes were taken](no-inodes-end-searches.md) | Fixed |
@@ -482,6 +483,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Open |
 | [Cold small servers are slow](k21-cold-small-servers.md) | Open |
+| [A leader that loses large packets evicts its sound followers](leader-without-large-packets.md) | Open |
 | [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
