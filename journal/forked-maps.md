@@ -37,7 +37,7 @@ Before that it asks every coordinator for 3 s, or a server that merely restarted
 The comparison goes by content alone. Terms had dropped a write whose term was lower and whose version was no higher.
 
 Two servers of a group can also write with no coordinator at all, and leave no trace in the map. So one that is running when it learns that both were declared lost compares by content too.
-One that was stopped first cannot be told from one that stopped before the declaration, and still goes by terms. Comparing all by content would put every listing that was since edited or deleted into the files of an ordinary loss.
+So does [one that was stopped first](bugs/stopped-lost-servers-go-by-terms.md), in the groups that lost two holders, unless the coordinators confirmed its stop. Comparing all by content would put every listing that was since edited or deleted into the files of an ordinary loss.
 
 Rival leaders used to hand over, which was a merge. Now both go on until the operator stops one. A leader does not skip past the versions of a fork, or the two would do so in turn for ever.
 

@@ -138,6 +138,23 @@ class ReturnedServerIT {
   }
 
   @Test
+  void soDoesOneThatWasKilledBeforeItLearnedOfIt() throws IOException {
+    try (TestCluster cluster = TestCluster.start(2, 1)) {
+      List.of("a", "b").forEach(id -> cluster.send("PUT", "/jobs/_doc/" + id, "{}").orThrow());
+      LOST.forEach(name -> cluster.local().node(name).pause());
+      declareLostAndReplace(cluster);
+      cluster.send("PUT", "/jobs/_doc/a", "{\"n\":2}").orThrow();
+      LOST.forEach(name -> cluster.local().node(name).kill());
+
+      cluster.local().start("server-0");
+
+      awaitWordOfFiles(cluster);
+      assertThat(lines(cluster, ".*-contested\\.jsonl"))
+          .containsExactly("{\"_id\":\"a\",\"_version\":1,\"_source\":{}}");
+    }
+  }
+
+  @Test
   void oneThatReturnsInAnOutageComparesAfterIt() throws IOException {
     try (TestCluster cluster = TestCluster.start(2, 1)) {
       List.of("a", "b").forEach(id -> cluster.send("PUT", "/jobs/_doc/" + id, "{}").orThrow());

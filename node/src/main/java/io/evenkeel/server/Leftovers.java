@@ -84,6 +84,12 @@ final class Leftovers {
       return !deleted && mayBeOlder ? Age.CONTESTED : Age.NOT_NEWER;
     }
 
+    /** Terms can show that a write made apart is the newer, but never that it is the older. */
+    Age ageOfApart(Listing own) {
+      Age byTerms = ageOf(own);
+      return byTerms == Age.NOT_NEWER ? ageOfForked(own) : byTerms;
+    }
+
     /** Terms and the cluster's own versions say nothing of a write in another history. */
     Age ageOfForked(Listing own) {
       if (own.external() && (external || equals(NEVER)) && version < own.version()) {
@@ -108,6 +114,7 @@ final class Leftovers {
   private final ClusterMap kept;
   private final @Nullable ServerInfo formerSelf;
   private final Servers servers;
+  private final boolean stoppedCleanly;
   private boolean forked;
 
   /** The server that has shown what it has of each piece. That proves nothing once it is gone. */
@@ -123,8 +130,16 @@ final class Leftovers {
    * under.
    *
    * @param forked whether its writes are of another history than the cluster's
+   * @param stoppedCleanly whether the store has the note of a {@link CleanStop}
    */
-  Leftovers(RecordStore store, Path data, String name, Servers servers, boolean forked) {
+  Leftovers(
+      RecordStore store,
+      Path data,
+      String name,
+      Servers servers,
+      boolean forked,
+      boolean stoppedCleanly) {
+    this.stoppedCleanly = stoppedCleanly;
     this.forked = forked;
     this.store = store;
     this.data = SetAside.in(data);
@@ -133,19 +148,29 @@ final class Leftovers {
     formerSelf = kept.serverNamed(name);
   }
 
-  /**
-   * For a server that was running when it was declared lost. With another such holder it could take
-   * writes beside the cluster, with no coordinator and so with no fork of the map.
-   */
+  /** For a server that was running when it was declared lost. */
   void allowForWritesApart(ClusterMap map) {
     if (!forked
         && formerSelf != null
         && kept.groupsOf(formerSelf.id()).stream()
-            .filter(group -> wentOnWithout(group, map))
-            .anyMatch(group -> group.holders().size() - map.holdersLeft(group).size() >= 2)) {
+            .anyMatch(group -> mayHaveWrittenApart(group, map))) {
       forked = true;
       witnesses.clear();
     }
+  }
+
+  /**
+   * Two lost holders could take writes beside the cluster, with no coordinator and so with no fork
+   * of the map. Such a write has an old term, however late it was made.
+   */
+  private boolean mayHaveWrittenApart(Group before, ClusterMap map) {
+    return !stoppedCleanly
+        && wentOnWithout(before, map)
+        && before.holders().size() - map.holdersLeft(before).size() >= 2;
+  }
+
+  private Group keptGroupOf(int own) {
+    return kept.group(kept.ranges().ancestorOf(own));
   }
 
   boolean isForked() {
@@ -162,7 +187,7 @@ final class Leftovers {
     forked |= MapMerger.conflict(map, kept) != null;
     boolean done = true;
     for (int own : kept.laidOut() ? store.groups() : List.<Integer>of()) {
-      if (forked || wentOnWithout(kept.group(kept.ranges().ancestorOf(own)), map)) {
+      if (forked || wentOnWithout(keptGroupOf(own), map)) {
         for (IndexInfo index : (forked ? kept : map).indexes()) {
           for (int heir : heirsOf(own, index.id(), map)) {
             done &= compare(new Piece(own, heir, index.id()), map);
@@ -229,8 +254,10 @@ final class Leftovers {
   private void setAside(
       Piece piece, ClusterMap map, Map<String, Written> theirs, Age age, String suffix) {
     Function<Listing, Written> there = own -> theirs.getOrDefault(own.id(), Written.NEVER);
-    Predicate<Listing> ofAge =
-        own -> (forked ? there.apply(own).ageOfForked(own) : there.apply(own).ageOf(own)) == age;
+    boolean apart = !forked && mayHaveWrittenApart(keptGroupOf(piece.own), map);
+    BiFunction<Written, Listing, Age> rule =
+        forked ? Written::ageOfForked : apart ? Written::ageOfApart : Written::ageOf;
+    Predicate<Listing> ofAge = own -> rule.apply(there.apply(own), own) == age;
     Predicate<Listing> deletes = own -> own.deleted() && !there.apply(own).deleted;
     Predicate<Listing> edits =
         own ->

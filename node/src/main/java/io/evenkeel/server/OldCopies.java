@@ -51,6 +51,8 @@ final class OldCopies implements AutoCloseable {
   /** Returns once the store's copies may be replaced. */
   void compareOrKeep(RecordStore store, ClusterMap map) {
     ClusterMap kept = new KeptMap(store).read(name);
+    Path records = data.resolve(ServerNode.RECORDS);
+    boolean clean = CleanStop.isNoted(records);
     if (MapMerger.disowns(map, kept, name)) {
       LOG.error(
           "This server's fork of the map was declared lost. Its catalog is in the data folder's {}",
@@ -58,20 +60,24 @@ final class OldCopies implements AutoCloseable {
       keepAsFork(store);
       // Both sides have given the same places in their logs to different entries.
       new KeptMap(store).startOver(name, map);
-    } else if (!new Leftovers(store, data, name, servers, false).compare(map)) {
-      keep(store, PREFIX + kept.version());
+    } else if (!new Leftovers(store, data, name, servers, false, clean).compare(map)) {
+      keep(store, PREFIX + kept.version(), clean);
     }
+    CleanStop.forget(records);
   }
 
   /** Has the store's present listings compared by their content, in this run or a later one. */
   void keepAsFork(RecordStore store) {
-    keep(store, PREFIX + new KeptMap(store).read(name).version() + FORKED);
+    keep(store, PREFIX + new KeptMap(store).read(name).version() + FORKED, false);
   }
 
-  private void keep(RecordStore store, String folderName) {
+  private void keep(RecordStore store, String folderName, boolean stoppedCleanly) {
     Path folder = home().resolve(folderName);
     if (Files.notExists(folder)) {
       store.checkpoint(folder);
+      if (stoppedCleanly) {
+        CleanStop.note(folder);
+      }
     }
     LOG.warn("This server keeps its old copies in {} until their groups answer", folder);
   }
@@ -128,7 +134,8 @@ final class OldCopies implements AutoCloseable {
     RecordStore store = Rescue.openStore(folder, clusterId);
     try {
       boolean forked = folder.toString().endsWith(FORKED);
-      return new Checkpoint(store, new Leftovers(store, data, name, servers, forked));
+      return new Checkpoint(
+          store, new Leftovers(store, data, name, servers, forked, CleanStop.isNoted(folder)));
     } catch (StoreException e) {
       store.close();
       throw e;

@@ -210,7 +210,7 @@ public final class ServerNode implements AutoCloseable {
   /** Nobody asks a server that is gone, so health could not tell of what it has set aside. */
   private void rejoinIfNeeded() {
     try (var old = new OldCopies(node.data(), cluster.clusterId(), node.name(), this::scan)) {
-      var leftovers = new Leftovers(store, node.data(), node.name(), this::scan, false);
+      var leftovers = new Leftovers(store, node.data(), node.name(), this::scan, false, false);
       while (!closed && !leftovers.foundAny()) {
         leftovers.allowForWritesApart(maps.current());
         var _ = leftovers.compare(maps.current());
@@ -257,6 +257,7 @@ public final class ServerNode implements AutoCloseable {
             () -> DiskReport.notable(node.name(), records(node), store.borrowedBytes()),
             new Storage(node.settings()),
             InstantSource.system());
+    closers.push(() -> CleanStop.noteIfConfirmed(records(node), self, maps, coordinators));
     closers.push(parts::close);
     ServerWiring wiring = parts.wiring();
     wiring.lowerCompilerOnceWarm();

@@ -2,11 +2,14 @@ package io.evenkeel.server;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.FirstAssignment;
+import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapState;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.replication.ScanPage;
@@ -84,6 +87,7 @@ class LeftoversTest {
             data,
             "server-0",
             (server, _) -> new ScanPage(server.id() == 1 ? List.of(listing) : List.of(), null),
+            false,
             false);
     assertThat(leftovers.compare(state.map())).isTrue();
     assertThat(leftovers.foundAny()).isFalse();
@@ -147,6 +151,54 @@ class LeftoversTest {
     assertThat(data.resolve("unconfirmed/catalog-" + fork.version() + ".json"))
         .content()
         .contains("\"jobs\"", "\"far\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteThatTwoLostHoldersMayHaveTakenApartIsContested(boolean viaCheckpoint)
+      throws IOException {
+    loseTheOtherHolder();
+    goOnEmpty();
+
+    assertThat(compareWithALaterEdit(viaCheckpoint)).containsExactly(lineOf("a", 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterACleanStopItIsMerelyOld(boolean viaCheckpoint) throws IOException {
+    CleanStop.note(data.resolve("records"));
+    loseTheOtherHolder();
+    goOnEmpty();
+
+    assertThat(compareWithALaterEdit(viaCheckpoint)).isEmpty();
+    assertThat(CleanStop.isNoted(data.resolve("records"))).as("for the next run").isFalse();
+  }
+
+  @Test
+  void soItIsIfOnlyOneHolderWasLost() throws IOException {
+    assertThat(compareWithALaterEdit(false)).isEmpty();
+  }
+
+  @Test
+  void aStopIsCleanOnlyIfTheCoordinatorsSayThatTheServerIsNotLost() {
+    ClusterMap map = state.map();
+    var maps = new LocalCoordinator(map, () -> 0);
+    Path records = data.resolve("records");
+    CoordinatorClient silent = (_, _) -> completedFuture(new Outcome.Unknown());
+
+    CleanStop.noteIfConfirmed(records, map.server(1).replica(), maps, silent);
+    CleanStop.noteIfConfirmed(records, map.server(0).replica(), maps, maps);
+    assertThat(CleanStop.isNoted(records)).isFalse();
+
+    CleanStop.noteIfConfirmed(records, map.server(1).replica(), maps, maps);
+    assertThat(CleanStop.isNoted(records)).isTrue();
+  }
+
+  private List<String> compareWithALaterEdit(boolean viaCheckpoint) throws IOException {
+    if (viaCheckpoint) {
+      joinAndDeleteTheCopy();
+    }
+    return compareWith((_, _) -> new ScanPage(List.of(theirs("a", "{\"pay\":1}")), null));
   }
 
   /** The cluster's map takes that command, and the one that is kept and returned takes another. */
