@@ -152,6 +152,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A null alias filter, or a size of 0, let a delete take every listing](slips-delete-everything.md) | Fixed |
 | [Under restored coordinators, a stale server evicted the current ones](stale-server-evicts-the-current-ones.md) | Fixed |
 | [A server that was down before all others were lost passes for an old disk](stale-survivor-passes-for-an-old-disk.md) | Fixed |
+| [A write of two lost servers was dropped if they stopped before the links healed](stopped-lost-servers-go-by-terms.md) | Fixed |
 | [A streamed bulk's line was superseded by a write that its client had seen](streamed-bulk-is-superseded.md) | Fixed |
 | [A superseded upsert lost the fields that it would have created](superseded-upsert-loses-its-fields.md) | Fixed |
 | [A suspended machine could answer on an ended lease](suspended-machine.md) | Fixed |
