@@ -605,6 +605,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Spring Data could not create, upsert or update by query](spring-cannot-create-or-upsert.md) | Fixed |
 | [A change that was never sent blamed the coordinators](stale-change-blames-the-coordinators.md) | Fixed |
 | [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Fixed |
+| [A stall in the router backdated a request, and its write was refused](stall-backdates-a-request.md) | Fixed |
 | [An upload to a bucket that stopped reading hung for good](stalled-upload-hangs.md) | Fixed |
 | [A client that read slowly but steadily was cut off](steady-reader-is-cut-off.md) | Fixed |
 | [Some stored alias filters no longer parsed](stored-alias-filter-breaks.md) | Fixed |

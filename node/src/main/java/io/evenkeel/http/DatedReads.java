@@ -9,6 +9,7 @@ import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.UncheckedBooleanSupplier;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * Knows when the bytes that a connection is reading reached this machine. After a stall that is
@@ -22,6 +23,23 @@ final class DatedReads implements RecvByteBufAllocator {
 
   /** A round that takes no longer puts a date out by less than the kernel's tick does. */
   private static final long STALL_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** For how long no byte had come, at some time. */
+  record Quiet(long atNanos, long forNanos) {
+    private static final int MOST_TRIES = 4;
+
+    /**
+     * Asks again after a stall between the clock and the kernel, which would backdate the bytes.
+     */
+    static Quiet measure(Clock clock, Supplier<Duration> kernel) {
+      for (int tries = 1; ; tries++) {
+        var quiet = new Quiet(clock.nowNanos(), kernel.get().toNanos());
+        if (clock.nowNanos() - quiet.atNanos <= STALL_NANOS || tries == MOST_TRIES) {
+          return quiet;
+        }
+      }
+    }
+  }
 
   private final Channel channel;
   private final RecvByteBufAllocator allocator;
@@ -91,8 +109,9 @@ final class DatedReads implements RecvByteBufAllocator {
 
     @Override
     public void reset(ChannelConfig config) {
-      roundNanos = Clock.SYSTEM.nowNanos();
-      long waited = quietFor().toNanos();
+      Quiet quiet = Quiet.measure(Clock.SYSTEM, DatedReads.this::quietFor);
+      roundNanos = quiet.atNanos();
+      long waited = quiet.forNanos();
       boolean prompt = roundNanos - waited - (cameNanos + waitedNanos) < PROMPT_NANOS;
       heldNanos = prompt ? heldNanos + waitedNanos : 0;
       waitedNanos = waited;
