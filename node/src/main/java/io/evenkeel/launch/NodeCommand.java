@@ -40,8 +40,9 @@ abstract class NodeCommand implements Callable<Integer> {
     Lifetime.obey();
     System.setErr(new LogLines(System.err));
     Thread.setDefaultUncaughtExceptionHandler(this::crash);
-    System.getProperties()
-        .putIfAbsent("io.netty.native.workdir", NativeFolder.temporaryOr(data).toString());
+    String libraries = NativeFolder.temporaryOr(data).toString();
+    System.getProperties().putIfAbsent("io.netty.native.workdir", libraries);
+    System.getProperties().putIfAbsent("ZstdTempFolder", libraries);
     AutoCloseable node = start(settings().cluster());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     LOG.info("{}{} as process {}", name, StartLines.STARTED, ProcessHandle.current().pid());
