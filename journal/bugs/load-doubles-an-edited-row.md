@@ -14,4 +14,4 @@ The way on is `--append`. `--content-ids` was the first choice, but in a feed wh
 
 **Test.** `FeedsIT.aNewRowWithoutAnIdIsAskedAboutIfItMayBeAnEdit` and `aHitReplacesAnotherListingOnlyIfTheUserSaysSo`.
 
-**Cost.** One more pass over the file, and a read of the index up to the first such listing. A second file without ids needs `--append`. Hits with external versions are not compared, since their versions say which is to win.
+**Cost.** One more pass over the file, and a read of the index up to the first such listing. A second file without ids needs `--append`.

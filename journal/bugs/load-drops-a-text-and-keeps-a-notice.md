@@ -11,7 +11,7 @@ Kind: wrong answer
 
 **Fix.** The mark is found before the parser. The first or last object is reported if it lacks an id or a title that all the others have, and has several keys that none of them has.
 
-**Limit.** A notice with both an id and a title, or in the middle of a file, still loads: nothing tells it from a listing with unusual fields.
+[A later fix](load-takes-a-notice-or-a-foreign-hit.md) covers notices with both, and those in mid-file.
 
 **Test.** `BackslashesTest.aTextThatLooksLikeNoValueIsKept` and `ListingFileTest.soIsOneAtAnEndThatHasOnlyAnIdOrOnlyATitle`.
 

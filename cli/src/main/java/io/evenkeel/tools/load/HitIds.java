@@ -37,10 +37,14 @@ final class HitIds {
       Stored there = requireNonNull(stored.get(hit.id()));
       if (there.holds(hit)) {
         lines.put(Hashes.of(hit.id()), EQUAL);
-      } else if (there.found()) {
+      } else if (there.found() && wouldReplace(hit, there)) {
         lines.putIfAbsent(Hashes.of(hit.id()), hit.line());
       }
     }
+  }
+
+  private static boolean wouldReplace(BulkItem hit, Stored there) {
+    return hit.guard() != BulkItem.Guard.EXTERNAL || hit.version() > there.version();
   }
 
   /** Call it after the last batch. */

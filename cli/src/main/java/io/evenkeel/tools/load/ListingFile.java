@@ -107,6 +107,8 @@ final class ListingFile {
     Format format = shape.format() == null ? formatOf(first) : shape.format();
     if (format == Format.CSV) {
       readTable(text, first, skipped, sink);
+    } else if (shape.noNotices()) {
+      readJson(text, start, format, skipped, sink);
     } else {
       var notices = new Notices(sink);
       readJson(text, start, format, skipped, notices);

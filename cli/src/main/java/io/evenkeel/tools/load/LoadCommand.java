@@ -123,6 +123,9 @@ public final class LoadCommand implements Callable<Integer> {
               + "It may be repeated. Default: detected.")
   private List<String> rows = new ArrayList<>();
 
+  @Option(names = "--no-notices", description = "Every JSON object is a listing, however odd.")
+  private boolean noNotices;
+
   @Option(
       names = "--quotes",
       negatable = true,
@@ -181,7 +184,9 @@ public final class LoadCommand implements Callable<Integer> {
     return new ListingFile(
         path,
         encoding,
-        new Shape(format, separator, skipLines, columns, headings, quotes, escapes, rows, mapped));
+        new Shape(
+            format, separator, skipLines, columns, headings, quotes, escapes, rows, noNotices,
+            mapped));
   }
 
   private void preview(RowTally tally) throws IOException {
@@ -335,7 +340,7 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private boolean needsComparison(FileSurvey survey) {
-    boolean foreignHits = survey.namesOrigins() && !sameFeed && !externalVersions;
+    boolean foreignHits = survey.namesOrigins() && !sameFeed;
     return idField == null
         && survey.exported() == null
         && (contentIds || survey.lacksIds() || foreignHits);

@@ -119,7 +119,7 @@ final class Loader implements Consumer<FileRow> {
       from = new IdSource.Guessed(() -> idConverter.forId(written.deepCopy()));
     } else {
       id = stated.text();
-      from = guard == Guard.NONE && !row.origin().isEmpty() ? new IdSource.Hit() : from;
+      from = row.origin().isEmpty() ? from : new IdSource.Hit();
     }
     long number = version == null ? 0 : version.number();
     sink.accept(new BulkItem(row.line(), id, guard, number, source, from));

@@ -1,5 +1,6 @@
 package io.evenkeel.tools.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -13,9 +14,9 @@ import java.util.function.Consumer;
 /**
  * Passes a JSON file's rows on, but reports an object that is about the feed, such as its terms of
  * use. An object is surely a listing if it has an id or a title, or half of its keys are those of
- * the one before or after it. Any other is a notice if such listings lack most of its keys. So is
- * the first or last object, if it lacks an id or a title that all the others have, and has several
- * keys besides that none of them has.
+ * the one before or after it. Any other is a notice if such listings lack most of its keys. Any
+ * object may be one, wherever it lies, if it lacks keys that all the others have, and most of its
+ * keys besides an id and a title are its own. Only the user can say, so it is reported too.
  */
 final class Notices implements Consumer<FileRow> {
   /** How many later rows the first is compared with. */
@@ -31,8 +32,15 @@ final class Notices implements Consumer<FileRow> {
   /** How many of the objects so far have each key. */
   private final Map<String, Long> uses = new HashMap<>();
 
+  /** The keys of the first two objects. What all objects but one have is among them. */
+  private final Set<String> earlyKeys = new HashSet<>();
+
+  /** The objects that brought a new key. Joined pages repeat their notice, which counts once. */
+  private final Set<Outline> novelties = new HashSet<>();
+
+  private record Outline(Set<String> keys, List<JsonNode> idsAndTitles) {}
+
   private long objects;
-  private long passed;
   private Set<String> previous = Set.of();
 
   Notices(Consumer<FileRow> sink) {
@@ -46,8 +54,7 @@ final class Notices implements Consumer<FileRow> {
       if (listing.id() != null || keys.stream().anyMatch(this::identifies)) {
         listingKeys.addAll(keys);
       }
-      keys.forEach(key -> uses.merge(key, 1L, Long::sum));
-      objects++;
+      count(listing, keys);
       learn(keys, previous);
       previous = keys;
     }
@@ -64,6 +71,20 @@ final class Notices implements Consumer<FileRow> {
     }
   }
 
+  private void count(FileRow.Listing row, Set<String> keys) {
+    var outline =
+        new Outline(keys, keys.stream().filter(this::identifies).map(row.fields()::get).toList());
+    if (!uses.keySet().containsAll(keys)) {
+      novelties.add(outline);
+    } else if (novelties.contains(outline) && standsApart(keys)) {
+      return;
+    }
+    keys.forEach(key -> uses.merge(key, 1L, Long::sum));
+    if (++objects <= 2) {
+      earlyKeys.addAll(keys);
+    }
+  }
+
   private void learn(Set<String> keys, Set<String> neighbours) {
     if (areMostlyIn(keys, neighbours)) {
       listingKeys.addAll(keys);
@@ -74,32 +95,30 @@ final class Notices implements Consumer<FileRow> {
   }
 
   private void passOn(FileRow row) {
-    if (row instanceof FileRow.Listing listing) {
-      boolean atAnEnd = ++passed == 1 || passed == objects;
-      if (isNotice(listing) || (atAnEnd && standsApart(listing))) {
-        String why =
-            "it lacks an id or a title, and has keys unlike the listings' (%s), so it looks like a notice; remove it from the file"
-                .formatted(Quote.all(keys(listing)));
-        sink.accept(new FileRow.Unreadable(listing.line(), why));
-        return;
-      }
+    if (row instanceof FileRow.Listing listing
+        && listing.stored() == null
+        && (isNotice(listing) || standsApart(keys(listing)))) {
+      String why =
+          "its keys (%s) are unlike the listings', so it looks like a notice; remove it from the file, or pass --no-notices if it is a listing"
+              .formatted(Quote.all(keys(listing)));
+      sink.accept(new FileRow.Unreadable(listing.line(), why));
+    } else {
+      sink.accept(row);
     }
-    sink.accept(row);
   }
 
-  private boolean standsApart(FileRow.Listing row) {
-    Set<String> keys = keys(row);
+  private boolean standsApart(Set<String> keys) {
     List<String> others = keys.stream().filter(key -> !identifies(key)).toList();
-    return row.id() == null
-        && objects > 2
-        && others.size() > 1
-        && others.stream().allMatch(key -> uses.getOrDefault(key, 0L) == 1)
-        && uses.entrySet().stream()
-            .anyMatch(
-                use ->
-                    use.getValue() == objects - 1
-                        && !keys.contains(use.getKey())
-                        && identifies(use.getKey()));
+    long own = others.stream().filter(key -> uses.getOrDefault(key, 0L) == 1).count();
+    if (objects <= 2 || 2 * own <= others.size()) {
+      return false;
+    }
+    long lacked =
+        earlyKeys.stream()
+            .filter(key -> !keys.contains(key) && uses.getOrDefault(key, 0L) == objects - 1)
+            .count();
+    // One key for another is a listing that spells a name differently.
+    return lacked > 0 && own + lacked > 2;
   }
 
   private boolean isNotice(FileRow.Listing row) {

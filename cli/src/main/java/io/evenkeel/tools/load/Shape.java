@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param quotes whether a table's cells may be quoted, as in CSV
  * @param escapes whether a table's backslashes escape, as in a database's dump
  * @param rows the dotted paths of the listings in each JSON object, or {@link Envelope#NONE}
+ * @param noNotices every JSON object there is a listing, whatever its keys
  * @param mapped the index's fields, which a table's headings may name
  */
 record Shape(
@@ -25,7 +26,8 @@ record Shape(
     @Nullable Boolean quotes,
     @Nullable Boolean escapes,
     List<String> rows,
+    boolean noNotices,
     Map<String, JsonNode> mapped) {
   static final Shape DETECTED =
-      new Shape(null, null, 0, List.of(), false, null, null, List.of(), Map.of());
+      new Shape(null, null, 0, List.of(), false, null, null, List.of(), false, Map.of());
 }

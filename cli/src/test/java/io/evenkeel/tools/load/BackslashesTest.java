@@ -72,7 +72,8 @@ class BackslashesTest {
   private List<String> texts(String table, @Nullable Boolean escapes) throws IOException {
     Path file =
         Files.writeString(folder.resolve("table"), table.replace('/', '\\').replace('|', '\t'));
-    var shape = new Shape(null, null, 0, List.of(), false, null, escapes, List.of(), Map.of());
+    var shape =
+        new Shape(null, null, 0, List.of(), false, null, escapes, List.of(), false, Map.of());
     var texts = new ArrayList<String>();
     new ListingFile(file, StandardCharsets.UTF_8, shape)
         .read(

@@ -106,7 +106,8 @@ class ListingFileTest {
       })
   void aTableWithoutHeadingsLosesNoRow(String text) throws IOException {
     var named =
-        new Shape(null, null, 0, List.of("x", "y", "z"), false, null, null, List.of(), Map.of());
+        new Shape(
+            null, null, 0, List.of("x", "y", "z"), false, null, null, List.of(), false, Map.of());
 
     assertRefused(text, "--columns");
     assertThat(Sample.read(folder, text, named).rows()).hasSize(2);
@@ -114,18 +115,18 @@ class ListingFileTest {
 
   @Test
   void headingsThatLookLikeValuesCanBeVouchedFor() throws IOException {
-    var vouched = new Shape(null, null, 0, List.of(), true, null, null, List.of(), Map.of());
+    var vouched = new Shape(null, null, 0, List.of(), true, null, null, List.of(), false, Map.of());
 
     assertThat(Sample.read(folder, "2023,2024\n5,6\n", vouched).rows())
         .containsExactly("2: {'2023':5,'2024':6}");
   }
 
   private static Shape rowsIn(String... paths) {
-    return new Shape(null, null, 0, List.of(), false, null, null, List.of(paths), Map.of());
+    return new Shape(null, null, 0, List.of(), false, null, null, List.of(paths), false, Map.of());
   }
 
   private static Shape quotes(boolean enclose) {
-    return new Shape(null, null, 0, List.of(), false, enclose, null, List.of(), Map.of());
+    return new Shape(null, null, 0, List.of(), false, enclose, null, List.of(), false, Map.of());
   }
 
   private static String json(String text) {
@@ -319,11 +320,30 @@ class ListingFileTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'id':0,'title':'Terms'|[%1$s,%2$s,%2$s]|1",
+        "'id':0,'title':'Terms','url':'a'|[%2$s,%1$s,%2$s]|1",
+        "'title':'Terms'|[%2$s,%1$s,%2$s]|1",
+        "'id':0,'title':'Terms'|[%1$s,%2$s,%2$s,%1$s,%2$s]|2"
+      })
+  void andOneAnywhereThatLacksWhatAllListingsHave(String keys, String list, int notices)
+      throws IOException {
+    String notice = "{%s,'updated':1,'legal':'Name this board'}".formatted(keys);
+    String job = "{'id':1,'title':'Cook','city':'Ely','url':'b'}";
+    var sample = Sample.read(folder, json(list.formatted(notice, job)));
+
+    assertThat(sample.rows()).filteredOn(row -> row.contains("--no-notices")).hasSize(notices);
+    assertThat(sample.types()).doesNotContainKeys("updated", "legal");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "{'a':1}\n{'b':2}",
         "{'id':1,'title':'Cook','a':1,'b':2}\n{'id':2,'title':'Vet'}\n{'id':3,'title':'Vet'}",
-        "{'id':1,'title':'Cook'}\n{'title':'Vet','a':1,'b':2}\n{'id':3,'title':'Vet'}",
         "{'title':'Cook','a':1,'b':2}\n{'id':2,'title':'Vet','a':1}\n{'id':3,'title':'Vet'}",
         "{'city':'York'}\n{'title':'Cook'}\n{'title':'Vet','city':'Ely'}",
         "{'title':'Cook'}\n{'titel':'Koch'}\n{'titel':'Pfleger'}",

@@ -258,6 +258,31 @@ class FeedsIT {
   }
 
   @Test
+  void aHigherExternalVersionDoesNotShowThatItIsTheSameListing() throws Exception {
+    String hit =
+        "{\"_index\":\"%s\",\"_id\":\"1\",\"_version\":%d,\"_source\":{\"title\":\"%s\"}}\n";
+    load(hit.formatted("no", 5, "Cook"), "--external-versions");
+    load(hit.formatted("no", 4, "Stale"), "--external-versions");
+
+    assertThatThrownBy(() -> load(hit.formatted("se", 6, "Vet"), "--external-versions"))
+        .hasMessageContainingAll("line 1", "--same-feed");
+    assertThat(source("1")).contains("Cook");
+
+    load(hit.formatted("no", 6, "Chef"), "--external-versions", "--same-feed");
+    assertThat(source("1")).contains("Chef");
+  }
+
+  @Test
+  void anOddObjectLoadsOnceTheUserCallsItAListing() throws Exception {
+    String feed =
+        "{'id':1,'title':'Cook','city':'Ely'}\n{'id':2,'title':'Vet','a':1,'b':2}\n{'id':3,'title':'Chef','city':'York'}\n"
+            .replace('\'', '"');
+    assertThatThrownBy(() -> load(feed)).hasMessageContaining("not loaded: 1");
+    load(feed, "--no-notices");
+    assertThat(ids()).containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
   void anotherCalendarIsNotLoadedIntoADateField() throws Exception {
     load("id,posted\n1,2026-03-15\n");
 
