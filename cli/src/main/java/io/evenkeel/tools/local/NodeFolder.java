@@ -2,6 +2,7 @@ package io.evenkeel.tools.local;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.Wait;
 import java.io.Closeable;
@@ -171,6 +172,15 @@ public record NodeFolder(Path dir) {
 
   public void resume() {
     signal("CONT");
+  }
+
+  /** Whether a reply to {@code /_evenkeel/status} shows that this server holds nothing any more. */
+  public boolean isGoneFrom(JsonNode status) {
+    return status
+        .path("servers")
+        .valueStream()
+        .filter(each -> each.path("name").asText().equals(name()))
+        .allMatch(each -> each.path("state").asText().equals("gone"));
   }
 
   /** The argument by which the node's process is recognized. */

@@ -40,6 +40,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin private LoadOptions loading = new LoadOptions();
   @Mixin private RunOptions running = new RunOptions();
+  @Mixin private Upsets upsets = new Upsets();
 
   @Option(
       names = "--sample",
@@ -72,6 +73,7 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Part part = Part.parse(partText);
     List<Workload> workloads = running.workloads(loading.listings, part);
+    upsets.aimAt(clusterDir, running);
     Corpus corpus = loading.corpus(report());
     // Before the load, so that the first search follows the last listing at once.
     if (!workloads.isEmpty() && running.rehearsalSeconds > 0) {
@@ -120,8 +122,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   private List<Result.Measurement> measure(
       Target target, Corpus corpus, Part part, CpuMeter cpu, List<Workload> workloads) {
-    try (var driver = new Driver(target, corpus, part, cpu, sampleSize)) {
-      var procedure = new Procedure(running, driver, report());
+    try (var driver = new Driver(target, corpus, part, cpu, sampleSize);
+        var _ = upsets.startStalling(loading.seed)) {
+      var procedure = new Procedure(running, driver, upsets, report());
       return workloads.stream().flatMap(workload -> procedure.measure(workload).stream()).toList();
     }
   }

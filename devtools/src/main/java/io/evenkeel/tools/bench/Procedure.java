@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The steps that measure a workload: a warm-up, and then fixed rates or a search for the peak. */
-record Procedure(RunOptions options, Driver driver, StepPrinter report) {
+record Procedure(RunOptions options, Driver driver, Upsets upsets, StepPrinter report) {
   /** The share of the flat-out rate at which the search for the peak starts. */
   private static final double FIRST_GUESS = 0.7;
 
@@ -34,7 +34,8 @@ record Procedure(RunOptions options, Driver driver, StepPrinter report) {
               + measured.size() * (Math.round(options.seconds) + RunOptions.GAP_SECONDS);
       Waits.pause(Duration.between(Instant.now(), Instant.ofEpochSecond(at)));
       report.line("measuring from %s", Instant.now());
-      Step step = run(workload, new SendSchedule.Open(rate, options.seconds, options.giveUp));
+      var pace = new SendSchedule.Open(rate, options.seconds, options.giveUp);
+      Step step = upsets.during(() -> run(workload, pace), report);
       report.timeline(step);
       measured.add(new Measurement(workload, step, measured.isEmpty() ? warmUp : List.of()));
     }
@@ -59,7 +60,7 @@ record Procedure(RunOptions options, Driver driver, StepPrinter report) {
 
   private double guess(Workload workload, List<Step> warmUp) {
     int position = options.names.indexOf(workload.name());
-    if (position < options.guesses.size()) {
+    if (position >= 0 && position < options.guesses.size()) {
       return options.guesses.get(position);
     }
     return FIRST_GUESS

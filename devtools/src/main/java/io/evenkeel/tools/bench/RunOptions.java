@@ -20,8 +20,8 @@ final class RunOptions {
       paramLabel = "NAME",
       defaultValue = "job",
       description =
-          "Any of job, unrepeated, write-heavy, simple, simple-write-heavy, herding and drift."
-              + " Default: job.")
+          "Any of job, repeated, unrepeated, write-heavy, simple, simple-write-heavy, herding, drift"
+              + " and busy-id. Default: job.")
   List<String> names = List.of();
 
   @Option(names = "--load-only", description = "Stop after loading.")
@@ -87,7 +87,7 @@ final class RunOptions {
       names = "--seconds",
       paramLabel = "SECONDS",
       description = "How long a rate must hold. Default: ${DEFAULT-VALUE}.")
-  double seconds = 30;
+  double seconds = 60;
 
   @Option(
       names = "--start-at",
@@ -118,7 +118,16 @@ final class RunOptions {
     if (!(seconds > 0) || !Stream.concat(rates.stream(), guesses.stream()).allMatch(n -> n > 0)) {
       throw new CommandException("--rate, --guess and --seconds must be above 0.");
     }
-    return names.stream().map(name -> withWrites(Workload.named(name, listings))).toList();
+    return withUnrepeated(names).stream()
+        .map(name -> withWrites(Workload.named(name, listings)))
+        .toList();
+  }
+
+  /** A figure that gains from repeats is never reported alone. */
+  private static List<String> withUnrepeated(List<String> names) {
+    return names.contains("repeated") && !names.contains("unrepeated")
+        ? Stream.concat(names.stream(), Stream.of("unrepeated")).toList()
+        : names;
   }
 
   private Workload withWrites(Workload usual) {

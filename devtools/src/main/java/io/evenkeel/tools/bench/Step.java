@@ -1,5 +1,7 @@
 package io.evenkeel.tools.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.evenkeel.tools.bench.oracle.Verdict.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
  * @param cpuSeconds by server-side process
  * @param minutes the latency of the searches that were due in each minute
  * @param problems the first few searches that were not correct, with the reasons
+ * @param failures how many searches and tries of writes failed, by reason
  */
 public record Step(
     double offered,
@@ -33,7 +36,13 @@ public record Step(
     double ownCpuSeconds,
     List<Second> timeline,
     List<Latency> minutes,
-    List<String> problems) {
+    List<String> problems,
+    Map<String, Long> failures) {
+
+  /** The files of earlier releases have no failures. */
+  public Step {
+    failures = requireNonNullElse(failures, Map.of());
+  }
 
   static final double SEARCH_LIMIT_MILLIS = 100;
   static final double WRITE_LIMIT_MILLIS = 1_000;
@@ -134,7 +143,8 @@ public record Step(
         zip(minutes, other.minutes, Latency::merge),
         Stream.concat(problems.stream(), other.problems.stream())
             .limit(StepTally.PROBLEMS)
-            .toList());
+            .toList(),
+        union(failures, other.failures, Long::sum));
   }
 
   /** Joins the items at each position, and keeps those that only the longer list has. */

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 /** Prints steps as they end, and a summary after them. */
 record StepPrinter(PrintWriter out) {
   private static final int FIRST_SECONDS = 30;
+  private static final int REASONS = 8;
 
   void step(Workload workload, Step step) {
     String name = step.flatOut() ? "warm-up" : text("%,.0f/s", step.offered());
@@ -111,6 +112,13 @@ record StepPrinter(PrintWriter out) {
         writing.visibility().count(),
         writing.visibility().maxMillis(),
         step.ownCpuSeconds() / step.seconds());
+    if (!step.flatOut()) {
+      worstSecond(step.timeline());
+    }
+    step.failures().entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(REASONS)
+        .forEach(each -> line("  %,d x %s", each.getValue(), each.getKey()));
     if (!step.cpuSeconds().isEmpty()) {
       cpu(step);
     }
@@ -120,6 +128,15 @@ record StepPrinter(PrintWriter out) {
           "  p99 of the median minute %.1f ms, of the worst %.1f ms",
           minutes.get(minutes.size() / 2), minutes.getLast());
     }
+  }
+
+  private void worstSecond(List<Step.Second> seconds) {
+    line(
+        "  p99 of the worst second %.0f ms, %d of %d over the limit; slowest write %.0f ms",
+        seconds.stream().mapToDouble(Step.Second::p99Millis).max().orElse(0),
+        seconds.stream().filter(each -> each.p99Millis() >= Step.SEARCH_LIMIT_MILLIS).count(),
+        seconds.size(),
+        seconds.stream().mapToDouble(Step.Second::writeMaxMillis).max().orElse(0));
   }
 
   private void firstSeconds(Step step) {

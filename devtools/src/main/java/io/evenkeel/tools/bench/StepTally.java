@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
@@ -17,6 +19,8 @@ import org.HdrHistogram.Histogram;
 /** Gathers a running step's events. Thread-safe. */
 final class StepTally {
   static final int PROBLEMS = 10;
+
+  private static final Pattern NUMBERS = Pattern.compile("(?<!^\\d{0,2})\\d+");
 
   private final long startNanos;
   private final Map<Outcome, Long> outcomes = new EnumMap<>(Outcome.class);
@@ -27,6 +31,7 @@ final class StepTally {
   private final List<TimedReply> sample = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
   private final LongArrayList fingerprints = new LongArrayList();
+  private final Map<String, Long> failures = new TreeMap<>();
   private long resent;
   private long late;
   private long checkedExactly;
@@ -102,12 +107,16 @@ final class StepTally {
     count(answer.search(), verdict);
   }
 
-  synchronized void wrote(int writes, long resentWrites, long dueNanos, long doneNanos) {
+  synchronized void wrote(int writes, long dueNanos, long doneNanos) {
     long micros = (doneNanos - dueNanos) / 1_000;
     writeMicros.recordValueWithCount(micros, writes);
-    resent += resentWrites;
     Slot slot = slot(dueNanos);
     slot.writeMaxMicros = Math.max(slot.writeMaxMicros, micros);
+  }
+
+  synchronized void resent(String reason) {
+    resent++;
+    failed("write", reason);
   }
 
   synchronized void probed(long visibleAfterNanos, boolean wasLate) {
@@ -132,7 +141,8 @@ final class StepTally {
         cpu.ownSeconds(),
         slots.stream().map(Slot::second).toList(),
         slots.stream().gather(Gatherers.windowFixed(60)).map(StepTally::latency).toList(),
-        List.copyOf(problems));
+        List.copyOf(problems),
+        new TreeMap<>(failures));
   }
 
   private static Latency latency(List<Slot> seconds) {
@@ -143,10 +153,19 @@ final class StepTally {
 
   private void count(Search search, Verdict verdict) {
     long soFar = outcomes.merge(verdict.outcome(), 1L, Long::sum);
+    if (!verdict.correct()) {
+      failed("search " + verdict.outcome(), verdict.reason());
+    }
     // A few of each outcome, so that many errors cannot crowd out one wrong answer.
     if (!verdict.correct() && verdict.outcome() != Outcome.SHED && soFar <= PROBLEMS / 3) {
       problems.add(verdict.outcome() + ": " + verdict.reason() + " for " + search.json());
     }
+  }
+
+  /** Reasons that differ only in their numbers, but for the status, or in their ends are one. */
+  private void failed(String what, String reason) {
+    String kind = NUMBERS.matcher(reason).replaceAll("#");
+    failures.merge(what + ": " + kind.substring(0, Math.min(kind.length(), 100)), 1L, Long::sum);
   }
 
   private Slot slot(long dueNanos) {

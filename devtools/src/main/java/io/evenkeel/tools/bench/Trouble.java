@@ -13,6 +13,7 @@ interface Trouble {
     return switch (workload.name()) {
       case "herding" -> new Herding(part);
       case "drift" -> new Drift(target, part);
+      case "busy-id" -> new BusyId();
       default -> NONE;
     };
   }
@@ -22,6 +23,15 @@ interface Trouble {
    * thread. The supplier may block.
    */
   Optional<Supplier<List<Write>>> insteadOfBulk(int count);
+
+  default int mostInABulk() {
+    return 500;
+  }
+
+  /** Whether this write carries its revision as an external version. Thread-safe. */
+  default boolean isVersioned(Write write) {
+    return true;
+  }
 
   /** Text to end this listing's description with, of words that no search has. Thread-safe. */
   default String ending(Write write) {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 
 /**
  * Sends writes until each is acknowledged. They carry external versions, so resending or reordering
@@ -23,30 +24,33 @@ record VersionedSender(Target target, Corpus corpus, Trouble trouble) {
   private static final Duration BACK_OFF = Duration.ofMillis(100);
   private static final int PATIENCE_SECONDS = 180;
 
-  /** Returns how many writes were sent again. */
-  long send(List<Write> writes) {
+  void send(List<Write> writes) {
+    send(writes, _ -> {});
+  }
+
+  /** Reports the reason each time that a write must be sent again. */
+  void send(List<Write> writes, Consumer<String> failed) {
     long start = System.nanoTime();
-    long resent = 0;
-    for (List<Write> left = sendOnce(writes); !left.isEmpty(); left = sendOnce(left)) {
+    for (var left = sendOnce(writes, failed); !left.isEmpty(); left = sendOnce(left, failed)) {
       if (Waits.secondsSince(start) > PATIENCE_SECONDS) {
         throw new CommandException("Writes went unacknowledged for " + PATIENCE_SECONDS + " s.");
       }
-      resent += left.size();
       Waits.pause(BACK_OFF);
     }
-    return resent;
   }
 
   /** Returns the writes that are still to be acknowledged. */
-  private List<Write> sendOnce(List<Write> writes) {
+  private List<Write> sendOnce(List<Write> writes, Consumer<String> failed) {
     var request = Request.ndjson(target.path("/_bulk"), lines(writes));
     Response reply;
     try {
       reply = target.client().sendAsync(request).join();
     } catch (CompletionException noReply) {
+      writes.forEach(_ -> failed.accept("no reply"));
       return writes;
     }
     if (mayPassLater(reply.status())) {
+      writes.forEach(_ -> failed.accept(reply.status() + " " + reply.reason()));
       return writes;
     }
     JsonNode items = reply.orThrow().json().path("items");
@@ -55,6 +59,7 @@ record VersionedSender(Target target, Corpus corpus, Trouble trouble) {
       JsonNode item = items.path(i).path(action(writes.get(i)));
       int status = item.path("status").asInt();
       if (mayPassLater(status)) {
+        failed.accept(status + " " + item.at("/error/reason").asText());
         left.add(writes.get(i));
       } else if (status != 409 && (status == 0 || item.has("error"))) {
         // A 409 means that this revision or a later one is there already.
@@ -75,9 +80,18 @@ record VersionedSender(Target target, Corpus corpus, Trouble trouble) {
   private byte[] lines(List<Write> writes) {
     var out = new ByteArrayOutputStream(writes.size() * (400 + 8 * Corpus.USUAL_WORDS));
     for (Write write : writes) {
+      String version =
+          trouble.isVersioned(write)
+              ? ",\"version_type\":\"external\",\"version\":" + (write.revision() + 1)
+              : "";
       String header =
-          ("{\"" + action(write) + "\":{\"_id\":\"" + Advert.id(write.number()))
-              + ("\",\"version_type\":\"external\",\"version\":" + (write.revision() + 1) + "}}\n");
+          "{\""
+              + action(write)
+              + "\":{\"_id\":\""
+              + Advert.id(write.number())
+              + "\""
+              + version
+              + "}}\n";
       out.writeBytes(header.getBytes(US_ASCII));
       if (write.kind() != Write.Kind.DELETE) {
         out.writeBytes(corpus.job(write.number(), write.revision()).json(trouble.ending(write)));

@@ -12,6 +12,8 @@ public record Workload(String name, Mix mix, double writesPerSecond, double writ
     double steady = listings / LISTINGS_PER_WRITE_EACH_SECOND;
     return switch (name) {
       case "job", "herding", "drift" -> new Workload(name, Mix.FULL, steady, 0);
+      case "busy-id" -> new Workload(name, Mix.FULL, BusyId.WRITES_PER_SECOND, 0);
+      case "repeated" -> new Workload(name, Mix.REPEATED, steady, 0);
       case "unrepeated" -> new Workload(name, Mix.UNREPEATED, steady, 0);
       case "write-heavy" -> new Workload(name, Mix.FULL, 0, FOUR_PER_THREE);
       case "simple" -> new Workload(name, Mix.SIMPLE, steady, 0);

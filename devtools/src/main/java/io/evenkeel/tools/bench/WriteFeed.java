@@ -12,8 +12,6 @@ import java.util.stream.LongStream;
 
 /** Sends this part's share of the stream of writes, enters it in the ledger, and probes a few. */
 final class WriteFeed {
-  private static final int MAX_BULK = 500;
-
   /** More writes than an interrupted run is likely to have had in flight. */
   private static final int REPLAYED = 2_000;
 
@@ -64,8 +62,9 @@ final class WriteFeed {
 
   /** Sends the next writes without waiting for the reply, and if asked probes one of them. */
   void send(long count, long dueNanos, boolean probe, StepTally tally) {
-    for (long sent = 0; sent < count; sent += MAX_BULK) {
-      int size = (int) Math.min(MAX_BULK, count - sent);
+    int most = sender.trouble().mostInABulk();
+    for (long sent = 0; sent < count; sent += most) {
+      int size = (int) Math.min(most, count - sent);
       var others = sender.trouble().insteadOfBulk(size);
       Runnable delivery =
           others.isPresent()
@@ -102,10 +101,10 @@ final class WriteFeed {
     if (bulk.isEmpty()) {
       return;
     }
-    long resent = sender.send(bulk);
+    sender.send(bulk, tally::resent);
     long now = System.nanoTime();
     entries.forEach(entry -> entry.acknowledged(now));
-    tally.wrote(bulk.size(), resent, dueNanos, now);
+    tally.wrote(bulk.size(), dueNanos, now);
     if (probed) {
       bulk.stream()
           .filter(write -> write.kind() != Write.Kind.EDIT)

@@ -19,7 +19,9 @@ final class Dice {
     WRITE(10),
     SEARCH(11),
     RETOUCH(12),
-    BODY(13);
+    BODY(13),
+    POPULARITY(14),
+    POPULAR_SEARCH(15);
 
     private final int salt;
 

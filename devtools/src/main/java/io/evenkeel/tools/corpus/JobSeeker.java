@@ -56,6 +56,13 @@ final class JobSeeker {
     return page(wording, filters, order, dice.oneOf(LATER_PAGES), List.of());
   }
 
+  /** A first page that many seekers could ask for alike: it has nothing of their own. */
+  Search popularSearch() {
+    Wording wording = Wording.draw(wanted, dice);
+    List<Filter> filters = dice.percent(68) ? List.of(aroundCity()) : List.of();
+    return page(wording, filters, order(!wording.isEmpty()), 0, facets());
+  }
+
   /** One to three words of the description, at most one filter, and no radius. */
   Search simpleSearch() {
     int[] words = Wording.fromDescription(wanted, 1 + dice.below(3), dice);

@@ -6,11 +6,16 @@ import java.util.List;
 
 /** A seeded stream of searches over a corpus. The shares of each shape are in docs/bench.md. */
 public record Searches(Corpus corpus, Mix mix, long seed) {
+  private static final int POPULAR_PERCENT = 30;
+  private static final Zipf POPULAR = new Zipf(20_000, 0.8);
+
   public enum Mix {
     /** What job seekers ask, in the listings' own words. The plainest searches recur. */
     FULL,
     /** The same shapes, each altered slightly so that no search recurs. */
     UNREPEATED,
+    /** The full mix, with three in ten drawn by Zipf's law from a list of popular searches. */
+    REPEATED,
     /** One to three words of one field, at most one filter, and no radius. */
     SIMPLE
   }
@@ -20,8 +25,17 @@ public record Searches(Corpus corpus, Mix mix, long seed) {
     return switch (mix) {
       case FULL -> seeker.search();
       case UNREPEATED -> unique(seeker.search(), number + Dice.scramble(seed));
+      case REPEATED -> popularOr(seeker, new Dice(seed, Dice.Purpose.POPULARITY, number));
       case SIMPLE -> seeker.simpleSearch();
     };
+  }
+
+  private Search popularOr(JobSeeker seeker, Dice dice) {
+    if (!dice.percent(POPULAR_PERCENT)) {
+      return seeker.search();
+    }
+    var ofRank = new Dice(seed, Dice.Purpose.POPULAR_SEARCH, POPULAR.draw(dice));
+    return new JobSeeker(corpus, ofRank).popularSearch();
   }
 
   /**

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.bench.oracle.Verdict.Outcome;
+import io.evenkeel.tools.corpus.Advert;
+import io.evenkeel.tools.corpus.Corpus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +33,7 @@ class BenchIT {
   @Test
   void theOracleAndTheClusterAgreeUnderWritesAndAgainInALaterRun() throws IOException {
     assertThat(bench("--load-only").load().listings()).isEqualTo(2_000);
-    for (String workloads : List.of("job", "unrepeated,simple")) {
+    for (String workloads : List.of("job", "repeated,simple")) {
       Result result = bench(SHORT_RUN + "--writes-per-second 30 --workload " + workloads);
       assertThat(result.steps())
           .isNotEmpty()
@@ -125,6 +127,19 @@ class BenchIT {
         bench("--warm-up 0 --seconds 6 --rate 40 --writes-per-second 600 --workload drift");
 
     assertThat(result.firstStep().orElseThrow().count(Outcome.WRONG)).isZero();
+  }
+
+  @Test
+  void aBusyIdIsReplacedWithNoVersionBesideTheStream() throws IOException {
+    Result result =
+        bench("--warm-up 0 --seconds 2 --rate 40 --writes-per-second 110 --workload busy-id");
+
+    Step step = result.firstStep().orElseThrow();
+    assertThat(step.count(Outcome.WRONG)).as("%s", step.problems()).isZero();
+    assertThat(step.writing().latency().count()).isBetween(200L, 220L);
+    String id = Advert.id(Corpus.nearCopy(0, 0));
+    assertThat(cluster.send("GET", "/bench/_doc/" + id, "").json().get("_version").asInt())
+        .isGreaterThan(20);
   }
 
   private int count(String parameters) {

@@ -78,6 +78,11 @@ class CorpusTest {
   }
 
   @Test
+  void aboutAThirdOfTheRepeatedMixRepeats() {
+    assertThat(1 - distinctOf(Mix.REPEATED, 600_000) / 600_000.0).isBetween(0.28, 0.35);
+  }
+
+  @Test
   void aTenthOfSearchesHavePhrasesOfTwoToSixWordsThatAreMostlyNew() {
     var searches = new Searches(corpus, Mix.FULL, 1);
     List<Search> withPhrases =

@@ -67,12 +67,6 @@ final class MembershipFaults {
   private static boolean isGone(Stage stage, NodeFolder server) {
     Stage.sleep(250);
     var status = stage.session.routers().send(Request.get("/_evenkeel/status"));
-    return status.ok()
-        && status
-            .body()
-            .path("servers")
-            .valueStream()
-            .filter(each -> each.path("name").asText().equals(server.name()))
-            .allMatch(each -> each.path("state").asText().equals("gone"));
+    return status.ok() && server.isGoneFrom(status.body());
   }
 }
