@@ -168,7 +168,10 @@ public final class Admin {
   }
 
   private List<OpenIndex> selectLatest(RestRequest request) {
-    return indexes.selectLatest(IndexExpression.of(request.params()));
+    var expression = IndexExpression.of(request.params());
+    List<OpenIndex> selected = indexes.selectLatest(expression);
+    indexes.requireAliasesAsOnArrival(expression.parts(), selected, request);
+    return selected;
   }
 
   /** A change that one of them refuses is made to none. */

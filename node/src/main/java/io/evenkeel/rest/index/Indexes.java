@@ -243,12 +243,33 @@ public final class Indexes {
    */
   public void requireMeantOnArrival(
       List<String> names, List<OpenIndex> selected, Arrived request, Permit permit) {
+    requireAsOnArrival(
+        selected, index -> Wishes.toFindAsItWas(index.name(), names), request, permit);
+  }
+
+  /**
+   * The same for a change to their definitions, which is judged by its own wishes. Only the aliases
+   * that led to an index count here.
+   */
+  void requireAliasesAsOnArrival(
+      List<String> names, List<OpenIndex> selected, RestRequest request) {
+    requireAsOnArrival(
+        selected,
+        index -> Wishes.toFindAliasesAsTheyWere(index, names),
+        request.arrived(),
+        request.permit());
+  }
+
+  private void requireAsOnArrival(
+      List<OpenIndex> selected,
+      Function<OpenIndex, List<Wish>> wishes,
+      Arrived request,
+      Permit permit) {
     if (meanings.mayHaveChangedSince(request.nanos() - request.heldNanos())) {
-      List<Wish> wishes =
-          selected.stream()
-              .flatMap(index -> Wishes.toFindAsItWas(index.name(), names).stream())
-              .toList();
-      coordination.requireInTime(Intent.asking(request, wishes), permit);
+      List<Wish> all = selected.stream().map(wishes).flatMap(List::stream).toList();
+      if (!all.isEmpty()) {
+        coordination.requireInTime(Intent.asking(request, all), permit);
+      }
     }
   }
 

@@ -44,7 +44,9 @@ public record Redefine(
     ObjectNode body = request.json();
     WordLists.CONFIGURED.inline(body);
     indexes.catchUp();
-    OpenIndex index = indexes.named(request.params().require("index")).join();
+    String name = request.params().require("index");
+    OpenIndex index = indexes.named(name).join();
+    indexes.requireAliasesAsOnArrival(List.of(name), List.of(index), request);
     var begun = new AtomicReference<RedefinitionTask>();
     var intent = new Intent(request.arrived(), Wishes.toRedefine(index.name(), body));
     indexes.redefine(index, current -> begin(current, body, begun), intent, request.permit());

@@ -5,11 +5,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.Wish;
 import io.evenkeel.schema.IndexSettings;
+import io.evenkeel.schema.json.Glob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /**
  * What each kind of request wants of the indexes. Two requests whose wishes do not contradict each
@@ -19,6 +22,7 @@ final class Wishes {
   private static final String NAME = "name";
   private static final String EXISTS = "exists";
   private static final String CREATED = "created";
+  private static final String AS_IT_WAS = "as it was";
   private static final String SETTINGS = "settings";
   private static final String MAPPINGS = "mappings";
   private static final String ALIASES = "aliases";
@@ -53,8 +57,20 @@ final class Wishes {
   static List<Wish> toFindAsItWas(String index, List<String> names) {
     return Stream.concat(
             Stream.of(path(index, EXISTS)), patterns(names).map(name -> path(index, ALIASES, name)))
-        .map(path -> Wish.of(path, "as it was"))
+        .map(path -> Wish.of(path, AS_IT_WAS))
         .toList();
+  }
+
+  /** The same for only the aliases among those names, unless one of them is the index's own. */
+  static List<Wish> toFindAliasesAsTheyWere(OpenIndex index, List<String> names) {
+    List<Glob> given = patterns(names).map(Glob::new).toList();
+    Predicate<String> named = name -> given.stream().anyMatch(glob -> glob.matches(name));
+    return named.test(index.name())
+        ? List.of()
+        : StreamSupport.stream(index.schema().aliasNames().spliterator(), false)
+            .filter(named)
+            .map(alias -> Wish.of(path(index.name(), ALIASES, alias), AS_IT_WAS))
+            .toList();
   }
 
   static List<Wish> toDelete(List<String> indexes) {

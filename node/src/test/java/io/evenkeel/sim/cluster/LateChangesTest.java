@@ -169,6 +169,24 @@ class LateChangesTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"UNREAD", "CUT_OFF", "ELECTION"})
+  void aChangeThroughAnAliasReachesNoIndexThatItHasMovedToSince(Holdup holdup) {
+    String settings = "PUT /live/_settings {'refresh_interval': '7s'}";
+    String fields = "{'properties': {'n': {'type': 'long'}}}";
+    play(
+        () -> {
+          refused(holdup, settings, MOVE.formatted("b", "a"));
+          refused(holdup, "PUT /li*/_mapping " + fields, MOVE.formatted("a", "b"));
+          refused(
+              holdup,
+              "POST /live/_redefine {'mappings': %s}".formatted(fields),
+              MOVE.formatted("b", "a"));
+          made(holdup, settings, "PUT /a/_alias/other", "PUT /c");
+          made(holdup, "PUT /*/_settings {'max_result_window': 50}", "PUT /b/_alias/other");
+        });
+  }
+
   @Test
   void aDeletionErasesNoIndexThatWasRestoredSince() {
     play(
