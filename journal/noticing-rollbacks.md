@@ -39,8 +39,8 @@ At first requests did not wait for the reminder, so they got old answers for abo
 | The server's peers are held too, once for each break | A router that only writes has connections only to leaders, and would see no break of the others. |
 | A reminder takes the same detour as the request | Otherwise a cut link would stop the writes that now get round it. |
 | Only reads, writes and searches are held | Health must still hear from a server that cannot open its store. |
-| A relay goes by its own commits | If each router asked a doubted server's whole range itself, every crash would multiply those servers' frames just when they cover for it. |
-| No position in every request | It would close the gap for relays, and for a break that is noticed late, but every frame would carry one for each group. |
+| A router refers its doubts, with their commits, to a root or relay before it sends that another search. The relay then holds its own requests. | At first a relay went by its own commits, so a router could get an answer without a write that it had acknowledged. Commits in every frame would cost 100 MB/s at a root while 20 of 2,000 servers are dead. If each router asked a doubted server's whole range itself, every crash would multiply those servers' frames just when they cover for it. |
+| No position in every request | It would close the gap for a break that is noticed late, but every frame would carry one for each group. |
 
 ## No false alarm
 

@@ -52,7 +52,12 @@ final class Protocol {
    */
   record AskRange(
       Frame frame, Glossary.Known known, int duty, int first, int last, List<Cover> covers)
-      implements AskFrame {}
+      implements AskFrame, Message.ToRelay {
+    @Override
+    public boolean isPassedOn() {
+      return duty == Duty.ROOT;
+    }
+  }
 
   /** Says that nobody waits for a request any longer. It follows that on the same connection. */
   @Tag("FanOut$Cancel")

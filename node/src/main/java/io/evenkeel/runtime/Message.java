@@ -12,6 +12,12 @@ public interface Message {
   /** One that reads, writes or searches listings, and so needs a receiver that has them all. */
   interface OfListings extends Message {}
 
+  /** One that has another router search listings for its sender. */
+  interface ToRelay extends Message {
+    /** Whether that router will ask further ones. */
+    boolean isPassedOn();
+  }
+
   /** Whether this can be large, and so must not queue ahead of searches. */
   default boolean bulky() {
     return false;

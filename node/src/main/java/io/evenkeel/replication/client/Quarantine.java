@@ -3,6 +3,7 @@ package io.evenkeel.replication.client;
 import io.evenkeel.map.Probe;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Message;
@@ -14,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a server nothing about listings from the moment that its connection breaks until it has
@@ -50,6 +53,7 @@ final class Quarantine implements DetourNetwork.Gate {
   private final Loop loop;
   private final Network network;
   private final Reminders reminders;
+  private final Referrals referrals;
   private final Map<Address, Way> ways = new LinkedHashMap<>();
 
   // Each break puts a new token in these, so a reminder that left before it does not clear them.
@@ -60,20 +64,47 @@ final class Quarantine implements DetourNetwork.Gate {
   /** Those to which the direct way is. A link that stays cut thus raises doubt only once. */
   private final Map<Address, Object> broken = new ConcurrentHashMap<>();
 
-  Quarantine(Loop loop, Network network, Reminders reminders) {
+  Quarantine(Loop loop, Network network, Calls calls, Reminders reminders) {
     this.loop = loop;
     this.network = network;
     this.reminders = reminders;
+    referrals = new Referrals(loop, network, calls, reminders);
+    calls.serve(Referrals.Refer.class, loop, this::adopt);
+  }
+
+  private CompletableFuture<Boolean> adopt(Referrals.Refer refer) {
+    for (Reminders.Commits seen : refer.doubted()) {
+      if (reminders.adopt(seen)) {
+        doubted.put(seen.server(), new Object());
+        if (refer.toRoot()) {
+          referrals.doubt(seen.server(), false);
+        }
+        review(way(seen.server(), seen.server()));
+      }
+    }
+    return CompletableFuture.completedFuture(true);
+  }
+
+  private synchronized void doubt(Address server) {
+    doubted.put(server, new Object());
+    referrals.doubt(server, true);
+  }
+
+  private synchronized void clear(Address server, @Nullable Object doubt) {
+    if (doubted.remove(server, doubt)) {
+      referrals.clear(server);
+    }
   }
 
   @Override
   public void broke(Address server) {
+    referrals.forget(server);
     if (!reminders.hasAnyFor(server)) {
       return;
     }
     boolean first = broken.put(server, new Object()) == null;
     List<Address> suspects = first ? reminders.withPeers(server) : List.of();
-    suspects.forEach(each -> doubted.put(each, new Object()));
+    suspects.forEach(this::doubt);
     loop.execute(
         () -> {
           Way direct = ways.get(server);
@@ -87,7 +118,9 @@ final class Quarantine implements DetourNetwork.Gate {
   @Override
   public boolean holds(Address address, Address server, Message message) {
     Object content = message instanceof Wrapper wrapper ? wrapper.content() : message;
-    if (!(content instanceof Message.OfListings) || !isShut(address, server)) {
+    if (content instanceof Message.ToRelay search) {
+      return referrals.holds(address, search, message);
+    } else if (!(content instanceof Message.OfListings) || !isShut(address, server)) {
       return false;
     }
     loop.execute(
@@ -129,7 +162,7 @@ final class Quarantine implements DetourNetwork.Gate {
                 settled -> {
                   way.reminding = false;
                   if (settled) {
-                    doubted.remove(way.server, doubt);
+                    clear(way.server, doubt);
                     broken.remove(way.address, lastBreak);
                     reviewAllTo(way.server);
                   } else if (!way.held.isEmpty()

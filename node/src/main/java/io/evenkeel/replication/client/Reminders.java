@@ -12,6 +12,7 @@ import io.evenkeel.runtime.CallException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
  */
 final class Reminders {
   private record Run(Replica replica, Map<Integer, LogPosition> commits) {}
+
+  /** What one run of a server should have. */
+  record Commits(Address server, Replica run, List<LogPosition> positions) {}
 
   private final Loop loop;
   private final Calls calls;
@@ -43,14 +47,39 @@ final class Reminders {
     loop.requireInLoop();
     ClusterMap map = maps.current();
     for (Replica replica : map.group(commit.group()).inSync()) {
-      Address address = map.server(replica.server()).address();
-      Run run = runs.get(address);
-      if (run == null || !run.replica.equals(replica)) {
-        run = new Run(replica, new HashMap<>());
-        runs.put(address, run);
-      }
-      run.commits.merge(commit.group(), commit, LogPosition::orLater);
+      note(map.server(replica.server()).address(), replica, commit);
     }
+  }
+
+  private void note(Address server, Replica replica, LogPosition commit) {
+    Run run = runs.get(server);
+    if (run == null || !run.replica.equals(replica)) {
+      run = new Run(replica, new HashMap<>());
+      runs.put(server, run);
+    }
+    run.commits.merge(commit.group(), commit, LogPosition::orLater);
+  }
+
+  /** Takes on what another router has seen, and says whether that run is still the server's. */
+  boolean adopt(Commits seen) {
+    loop.requireInLoop();
+    if (hasEnded(seen.run)) {
+      return false;
+    }
+    seen.positions.forEach(commit -> note(seen.server, seen.run, commit));
+    return true;
+  }
+
+  List<Commits> commitsOf(List<Address> servers) {
+    loop.requireInLoop();
+    List<Commits> all = new ArrayList<>();
+    for (Address server : servers) {
+      Run run = runs.get(server);
+      if (run != null) {
+        all.add(new Commits(server, run.replica, List.copyOf(run.commits.values())));
+      }
+    }
+    return all;
   }
 
   /** After a fork, a server would take the other side's commits for its own lost writes. */

@@ -120,7 +120,7 @@ final class WriteSender {
   WriteSender(Loop loop, DetourNetwork network, Calls calls, MapSource maps) {
     reminders = new Reminders(loop, calls, maps);
     commits = new SeenCommits(loop, calls, maps, reminders::forgetAll);
-    network.setGate(new Quarantine(loop, network, reminders));
+    network.setGate(new Quarantine(loop, network, calls, reminders));
     this.loop = loop;
     this.network = network;
     this.maps = maps;

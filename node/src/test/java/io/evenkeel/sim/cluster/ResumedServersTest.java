@@ -2,6 +2,7 @@ package io.evenkeel.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.fanout.Answer;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.LogPosition;
@@ -11,12 +12,14 @@ import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Wrapper;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,14 +32,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ResumedServersTest {
   private static final int AHEAD = 1_000;
 
-  private final Outages run = new Outages(1, 3, 1, 4).settle();
-  private final SimCluster cluster = run.cluster;
-  private final RouterProcess router = cluster.routers.getFirst();
+  private Outages run;
+  private SimCluster cluster;
+  private RouterProcess router;
 
   @BeforeEach
-  void awaitTheFeatureLevel() {
+  void start() {
+    start(new Outages(1, 3, 1, 4));
+  }
+
+  private void start(Outages outages) {
+    run = outages.settle();
+    cluster = run.cluster;
+    router = cluster.routers.getFirst();
     cluster.await(
-        () -> cluster.map().featureLevel() >= Probe.AskCommits.LEVEL,
+        () -> cluster.map().featureLevel() == FeatureLevel.NEWEST,
         Duration.ofMinutes(1),
         () -> "the level has not risen");
   }
@@ -81,6 +91,36 @@ class ResumedServersTest {
     run.world.filter((_, _, _) -> false);
     assertThat(readGroup(0)).noneMatch(ReadResult.Found.class::isInstance);
     assertThatOnlyTheFirstGroupStops();
+  }
+
+  /** Only the router that searches has seen the commit, and its own reminders are lost. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 16})
+  void norASearchThroughARootOrRelayThatSawNoCommit(int routers) {
+    start(new Outages(1, new SimCluster.Shape(3, 3, 1, 4, 3, routers)));
+    var searches = new WideSearches(cluster, run.tally, 1);
+    run.runMillis(5_000);
+    router = searches.routerWithoutDuty();
+    var ahead = new ArrayList<Message>();
+    run.world.filter(
+        (from, to, message) ->
+            to.equals(router.address)
+                && acknowledgeFromFurtherOn(from, to, message)
+                && ahead.add(message));
+    while (ahead.isEmpty()) {
+      run.writeStallMillis();
+    }
+    assertThat(missingFrom(searches.search(router))).isEmpty();
+    run.world.filter((from, _, message) -> from.equals(router.address) && isReminder(message));
+
+    router.node.refusedBy(cluster.servers.getFirst().address);
+
+    assertThat(missingFrom(searches.search(router))).isNotEmpty();
+  }
+
+  private List<Integer> missingFrom(CompletableFuture<Answer> search) {
+    assertThat(run.world.runUntil(search::isDone, Duration.ofMinutes(1))).isTrue();
+    return search.join().coverage().missing();
   }
 
   @Test

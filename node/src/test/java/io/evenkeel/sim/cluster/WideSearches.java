@@ -72,7 +72,22 @@ final class WideSearches {
 
   /** The answer never comes if the router dies. */
   CompletableFuture<Answer> search() {
-    return routerOf(cluster.any(cluster.routers)).search();
+    return search(cluster.any(cluster.routers));
+  }
+
+  CompletableFuture<Answer> search(RouterProcess through) {
+    return routerOf(through).search();
+  }
+
+  /** One that no other router asks, when each has searched. */
+  RouterProcess routerWithoutDuty() {
+    cluster.routers.forEach(this::search);
+    cluster.world.runFor(Duration.ofSeconds(1));
+    return cluster.routers.stream()
+        .filter(each -> routerOf(each).relay.times(true).isEmpty())
+        .filter(each -> routerOf(each).relay.times(false).isEmpty())
+        .findFirst()
+        .orElseThrow();
   }
 
   private Router routerOf(RouterProcess process) {
@@ -156,6 +171,7 @@ final class WideSearches {
   private final class Router {
     private final SimNode node;
     private final MapSource maps;
+    private final Relay relay;
     private final FanOut fanOut;
     private final StatisticsClients statistics;
     private ClusterMap settled = ClusterMap.EMPTY;
@@ -168,7 +184,7 @@ final class WideSearches {
       maps = process.maps;
       RouterRoster roster = process.roster;
       var topology = new Topology(roster::routers, roster::sharedNanos, directOwners);
-      Relay.serve(node, node, node.calls(), maps, topology);
+      relay = Relay.serve(node, node, node.calls(), maps, topology);
       fanOut = new FanOut(node, node.calls(), maps, Lane.CHEAP, topology);
       statistics = new StatisticsClients(node, node.calls(), process.maps, Set::of, node);
       process.maps.subscribe(node, map -> node.schedule(SETTLING, () -> settled = map));
