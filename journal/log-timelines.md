@@ -45,6 +45,28 @@ A cluster that finds labels which it never noted asks about its own last file. I
 | Let any cluster go on in whichever branch it knows | An old site that comes back after a week would take the log from the one that replaced it. |
 | Let each copy keep a line of its own | A third cluster that restores `latest` could not tell which is meant. |
 
+## When the original has restarted too
+
+It then [looked just like old disks](bugs/copy-supplies-moments.md). But old disks were not running while the history that they lack was made. So once a server has noted a file, it stores the start and end of each of its runs: the end once a second, with no sync of its own. Any acknowledged write syncs it.
+
+| The cluster | Then |
+|---|---|
+| Knows its own last file, and two servers ran when a label began that none has noted | The label is a rival, and the log goes on. |
+| Is asked for a moment under a label that none has noted, and two servers ran between its beginning and the moment | 409. This covers a copy that shipped for five minutes unnoticed. |
+| Is asked to replay a round that nobody noted, and then one of its own | 409. That is an original's last round, written in the instant that the copy began. |
+
+One server is not enough, since a frozen one runs too, and takes no write. To have run at any time in the label's life is not enough to set it aside: a drill would then take the log from an original that had restarted a minute before.
+
+## What no system can tell
+
+Each has a twin with the same disks, the same repository and the same clocks, in which the answer that we give is the right one.
+
+| Case | Its twin |
+|---|---|
+| A copy runs only while the original is down, and supplies the moments of that outage | The machines were moved to the copy's disks on purpose, and later put back. Only one cluster ever ran, and its history is the one that was given up. |
+| A third cluster restores before the original's next round, and reads the copy's | The original died, and was started again from those disks. The repository is the same byte for byte, and a third cluster has nothing else. |
+| A copy is made with its servers' memory, and shares the label | The machines were moved while they ran. No byte of the copy differs from the original. At level 16 every copy shares the label. |
+
 ## Cost
 
 - Each round lists `branches/`, and adds one entry to the coordinators' log.
@@ -57,6 +79,4 @@ A cluster that finds labels which it never noted asks about its own last file. I
 - Disks from before the log was turned on, or from `2e4dda70`, do not prove that they dated their writes. If they lack writes, `latest` is then refused until the next write, and the error names the end of the given-up branch.
 - A snapshot that begins while no server answers takes the last branch. If the disks turn out to be old, it fails and says so.
 - If every copy of some group that knew the newest file is lost or replaced, and the coordinators were down when it was written or the cluster was at feature level 16, a branch begins needlessly. The reply to `latest` names the period.
-- If two members of a group restart before the original has seen the copy's label, the original looks just like old disks. It begins a branch, moments up to the copy's last round give the copy's history, and `latest` names that period as given up. The same follows if the copy is the first to finish a snapshot that both were taking.
-- A third cluster that restores before the original's next round reads the copy's rounds. If the original writes one round in the instant that the copy begins, and stops for good before the next, the two stay mixed.
-- A copy that is made with its servers' memory has not restarted, and shares the label. So does any copy at level 16.
+- The cases under [What no system can tell](#what-no-system-can-tell).

@@ -135,8 +135,8 @@ public record Branching(SnapshotParts parts, Archive archive) {
   }
 
   /**
-   * The last labels are a copy's if this cluster never noted them, and has run on since the one
-   * before. Returns whether there were any. A copy that has shipped for long has taken over.
+   * The last labels are a copy's if this cluster never noted them, and has lost nothing since the
+   * one before. Returns whether there were any. A copy that has shipped for long has taken over.
    */
   private boolean setsCopyAside(List<Branch> line, Ends ends) {
     List<Branch> foreign =
@@ -145,14 +145,48 @@ public record Branching(SnapshotParts parts, Archive archive) {
             .takeWhile(label -> !isOwn(label))
             .toList();
     List<Branch> own = line.subList(0, line.size() - foreign.size());
-    if (foreign.isEmpty()
-        || own.isEmpty()
-        || !parts.witnesses().haveRunSince(own.getLast(), ends.of(own.getLast()))) {
+    if (foreign.isEmpty() || own.isEmpty() || !precedes(own.getLast(), foreign.getLast(), ends)) {
       return false;
     }
     LOG.warn("A copy of this cluster has written to its repository, and is set aside");
     foreign.forEach(label -> label.setAside(archive.blobs()));
     return true;
+  }
+
+  /** Whether it has run on since its last file, or has that and ran when the other label began. */
+  private boolean precedes(Branch own, Branch other, Ends ends) {
+    Witnesses witnesses = parts.witnesses();
+    return witnesses.haveRunSince(own, ends.of(own))
+        || (witnesses.know(own, ends.of(own))
+            && witnesses.ranBeside(other, other.beganMillis(), other.beganMillis()));
+  }
+
+  /**
+   * Throws a 409 if this cluster's replay to that moment would have another running one's writes.
+   *
+   * @param lastRounds the time of the last round that the replay reads under each label
+   */
+  void refuseIfShared(Map<Branch, Long> lastRounds, long millis) {
+    Witnesses witnesses = parts.witnesses();
+    lastRounds.forEach(
+        (label, roundMillis) -> {
+          long untilMillis = Math.min(millis, roundMillis);
+          long fromMillis = Math.min(untilMillis, label.beganMillis());
+          boolean shared =
+              witnesses.ranBeside(label, fromMillis, untilMillis)
+                  || lastRounds.keySet().stream()
+                      .filter(later -> later.beganMillis() > label.beganMillis())
+                      .anyMatch(
+                          later ->
+                              witnesses.haveNoted(later) && witnesses.missed(label, roundMillis));
+          if (shared) {
+            throw new ApiException(
+                409,
+                CONFLICT,
+                "another copy of this cluster ran beside it and wrote to the log by %s, so the log may have that one's history instead. Choose an earlier moment, or a later snapshot"
+                    .formatted(Instant.ofEpochMilli(roundMillis)));
+          }
+        });
   }
 
   private boolean isOwn(Branch label) {

@@ -160,6 +160,9 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
           : shortfall;
     }
     replays.all().forEach(Moments::refuseIfForgotten);
+    if (Branches.in(archive.blobs()).isOf(snapshot(archive), map)) {
+      new Branching(parts, archive).refuseIfShared(replays.lastRounds(), millis);
+    }
 
     var successors = new Successors(parts, archive, snapshot(archive));
     for (int i = 0; i < sources.size(); i++) {

@@ -14,9 +14,11 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.work.Witness;
+import io.evenkeel.snapshot.work.Witness.Past;
 import io.evenkeel.snapshot.work.Witness.Testimony;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -175,6 +177,49 @@ record Witnesses(RouterMap coordination, Calls calls) {
     return enough.test(ask(map, branch, enough));
   }
 
+  /**
+   * Whether the label is another running cluster's: no server has noted it, though two ran at some
+   * time in that period. Old disks were not running while the history that they lack was made.
+   */
+  boolean ranBeside(Branch label, long fromMillis, long untilMillis) {
+    Collection<Past> heard = recall(label, fromMillis, untilMillis, 1);
+    return heard.stream().allMatch(each -> each.notedMillis() == 0)
+        && heard.stream().filter(Past::ran).count()
+            >= Math.clamp(coordination.map().servers().size(), 1, SERVERS_AWAITED);
+  }
+
+  /** Whether servers have noted the label, and nobody its file of that time. */
+  boolean missed(Branch label, long fileMillis) {
+    long newest = notedMillis(label, fileMillis);
+    return newest > 0 && newest < fileMillis && !coordinatorsKnow(label, fileMillis);
+  }
+
+  boolean haveNoted(Branch label) {
+    return notedMillis(label, 1) > 0;
+  }
+
+  private long notedMillis(Branch label, long enoughMillis) {
+    return recall(label, 0, 0, enoughMillis).stream().mapToLong(Past::notedMillis).max().orElse(0);
+  }
+
+  /** Asks until some server has noted a file as new as that. */
+  private Collection<Past> recall(
+      Branch label, long fromMillis, long untilMillis, long enoughMillis) {
+    ClusterMap map = coordination.map();
+    if (map.featureLevel() < Witness.LEVEL) {
+      return List.of();
+    }
+    Map<Integer, Past> heard =
+        gather(
+            map,
+            _ -> new Witness.AskPast(label.label(), fromMillis, untilMillis),
+            some -> some.values().stream().anyMatch(each -> each.notedMillis() >= enoughMillis));
+    if (heard.isEmpty()) {
+      throw unanswered();
+    }
+    return List.copyOf(heard.values());
+  }
+
   private Map<Integer, Testimony> ask(
       ClusterMap map, Branch branch, Predicate<Map<Integer, Testimony>> enough) {
     return ask(
@@ -202,7 +247,14 @@ record Witnesses(RouterMap coordination, Calls calls) {
                 map.featureLevel() < Witness.LEVEL || !map.laidOut()
                     ? null
                     : new Witness.Held(groups.getOrDefault(server.id(), List.of()), map.ranges()));
-    Map<Integer, Testimony> heard = new ConcurrentHashMap<>();
+    return gather(map, requestTo, enough);
+  }
+
+  private <R> Map<Integer, R> gather(
+      ClusterMap map,
+      Function<ServerInfo, NodeRequest<R>> requestTo,
+      Predicate<Map<Integer, R>> enough) {
+    Map<Integer, R> heard = new ConcurrentHashMap<>();
     var over = new CompletableFuture<Boolean>();
     List<CompletableFuture<Boolean>> asked =
         map.servers().stream()

@@ -106,7 +106,7 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
             host.headroom(),
             wiring::searches);
     SeenDefinitions.serve(host.calls(), host.loop(), host.maps(), host.store(), time);
-    Witness.serve(host.calls(), host.loop(), host.store().fileNotes);
+    Witness.serve(host.calls(), host.loop(), host.store().fileNotes, time::millis);
     var workshop = new Workshop(host.loop(), host.calls(), storage);
     workshop.offerByRepository(
         Work.Upload.class,

@@ -30,6 +30,11 @@ public record Branches(List<Branch> all, List<Branch> rivals) {
     return labelling(snapshot.uuid());
   }
 
+  /** For the file of a round. */
+  public Optional<Branch> of(String file) {
+    return labelling(Log.uuidOf(file));
+  }
+
   private Optional<Branch> labelling(String uuid) {
     return all.stream().filter(branch -> branch.labels(uuid)).findFirst();
   }
@@ -40,7 +45,7 @@ public record Branches(List<Branch> all, List<Branch> rivals) {
 
   /** For the file of a round, or of global changes. */
   public int numberOf(String file) {
-    return labelling(Log.uuidOf(file)).map(this::numberOf).orElse(0);
+    return of(file).map(this::numberOf).orElse(0);
   }
 
   /** A rival's is negative and its own, so that its files are never read with any other's. */

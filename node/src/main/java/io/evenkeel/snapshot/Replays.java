@@ -3,7 +3,9 @@ package io.evenkeel.snapshot;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
@@ -11,6 +13,7 @@ import java.util.function.ToIntFunction;
 public final class Replays {
   private final List<Replay> all;
   private final ToIntFunction<IndexId> branchOf;
+  private final Map<Branch, Long> lastRounds = new LinkedHashMap<>();
   private long latestMillis;
   private boolean oneHasStopped;
 
@@ -45,6 +48,8 @@ public final class Replays {
                   .toList());
       if (all.stream().anyMatch(each -> round.of(each.base().id()).isPresent())) {
         boolean wasBlurred = areWithinScan();
+        String file = rounds.get(next);
+        branches.of(file).ifPresent(label -> lastRounds.put(label, Log.millisOf(file)));
         for (Replay each : all) {
           each.follow(rounds.get(next), round, _ -> {});
         }
@@ -68,6 +73,11 @@ public final class Replays {
       previousWasBlurred = wasBlurred;
     }
     last = new Replay.Goal(slowest().throughMillis(), file);
+  }
+
+  /** The time of the last round so far under each label. */
+  public Map<Branch, Long> lastRounds() {
+    return lastRounds;
   }
 
   public boolean haveArrived() {

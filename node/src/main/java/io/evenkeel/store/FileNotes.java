@@ -7,11 +7,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /**
  * The time of the newest file that a repository has under each label, as noted for each of this
  * server's copies of a group. A note ends with its copy, since the next may be of another history.
- * Each row is a number that only rises. Thread-safe.
+ * The periods in which the server ran are here too. Each row is a number that only rises.
+ * Thread-safe.
  */
 public final class FileNotes {
   record KeptTime(long millis) {}
@@ -21,9 +23,15 @@ public final class FileNotes {
   /** The row that exists once a file has been noted for groups. Copies are counted from then. */
   private static final long IN_USE = numberOf("in use");
 
+  /** The row that counts the server's runs since then. */
+  private static final long RUNS = numberOf("runs");
+
   private final RecordStore store;
   private final Map<Long, Long> byNumber = new HashMap<>();
   private boolean loaded;
+
+  /** The number of this run, or 0 until it is stored. */
+  private long run;
 
   FileNotes(RecordStore store) {
     this.store = store;
@@ -58,9 +66,29 @@ public final class FileNotes {
   /** The same for those groups only. */
   public synchronized CompletableFuture<Boolean> note(
       String label, long millis, List<Integer> groups, Ranges ranges) {
-    var rows = new HashMap<>(Map.of(IN_USE, 1L));
+    var rows = new HashMap<>(Map.of(IN_USE, 1L, newestOf(label), millis));
     groups.forEach(group -> rows.put(numberOf(label, group, ranges.depth(group)), millis));
     return raise(rows);
+  }
+
+  /** The newest note under that label, whatever has become of the copies, or 0. */
+  public synchronized long newestMillis(String label) {
+    return Math.max(millis(label), get(newestOf(label)));
+  }
+
+  /** Stores that this run has lasted so long. That is durable with the next write to a group. */
+  public synchronized void noteRun(long fromMillis, long untilMillis) {
+    if (get(IN_USE) > 0 && !store.space().isFull()) {
+      run = run == 0 ? get(RUNS) + 1 : run;
+      var rows = Map.of(RUNS, run, startOf(run), fromMillis, endOf(run), untilMillis);
+      store.disk().write(stepsToRaise(rows), () -> {});
+    }
+  }
+
+  /** Whether any stored run has a time in that period. */
+  public synchronized boolean ranBetween(long fromMillis, long untilMillis) {
+    return LongStream.rangeClosed(1, get(RUNS))
+        .anyMatch(each -> get(startOf(each)) <= untilMillis && get(endOf(each)) >= fromMillis);
   }
 
   /** Call it before the group's copy is dropped or replaced. */
@@ -77,6 +105,18 @@ public final class FileNotes {
   /** The row that counts the group's copies that have ended. */
   private static long copiesOf(int group) {
     return numberOf("copies/" + group);
+  }
+
+  private static long newestOf(String label) {
+    return numberOf("newest/" + label);
+  }
+
+  private static long startOf(long run) {
+    return numberOf("start/" + run);
+  }
+
+  private static long endOf(long run) {
+    return numberOf("end/" + run);
   }
 
   private static long numberOf(String name) {
@@ -97,16 +137,19 @@ public final class FileNotes {
   }
 
   private CompletableFuture<Boolean> raise(Map<Long, Long> rows) {
-    rows.forEach((number, least) -> byNumber.put(number, Math.max(least, get(number))));
-    List<Disk.Step> puts =
-        rows.keySet().stream()
-            .<Disk.Step>map(
-                number ->
-                    new Disk.Step.Put(
-                        Disk.Table.LOG, Keys.time(number), ROW.encode(new KeptTime(get(number)))))
-            .toList();
     var durable = new CompletableFuture<Boolean>();
-    store.disk().writeAndSync(puts, () -> durable.complete(true));
+    store.disk().writeAndSync(stepsToRaise(rows), () -> durable.complete(true));
     return durable;
+  }
+
+  private List<Disk.Step> stepsToRaise(Map<Long, Long> rows) {
+    rows.forEach((number, least) -> byNumber.put(number, Math.max(least, get(number))));
+    return rows.keySet().stream()
+        .sorted()
+        .<Disk.Step>map(
+            number ->
+                new Disk.Step.Put(
+                    Disk.Table.LOG, Keys.time(number), ROW.encode(new KeptTime(get(number)))))
+        .toList();
   }
 }

@@ -9,12 +9,14 @@ import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.store.FileNotes;
 import io.evenkeel.wire.Since;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,9 +62,38 @@ public final class Witness {
     }
   }
 
+  /** Asks whether a label can be another running cluster's. */
+  @Since(LEVEL)
+  public record AskPast(String label, long fromMillis, long untilMillis)
+      implements NodeRequest<Past> {}
+
+  /**
+   * What a server remembers, whatever has become of its groups.
+   *
+   * @param notedMillis the time of the newest file that it has ever noted under the label, or 0
+   * @param ran whether it ran at some time in the period
+   */
+  @Since(LEVEL)
+  public record Past(long notedMillis, boolean ran) {}
+
+  /** How often a server stores that it still runs. */
+  private static final Duration PULSE = Duration.ofSeconds(1);
+
   private Witness() {}
 
-  public static void serve(Calls calls, Loop loop, FileNotes notes) {
+  public static void serve(Calls calls, Loop loop, FileNotes notes, LongSupplier millis) {
+    long startMillis = millis.getAsLong();
+    Runnable pulse = () -> notes.noteRun(startMillis, millis.getAsLong() + PULSE.toMillis());
+    loop.execute(pulse);
+    loop.every(PULSE, pulse);
+    calls.serve(
+        AskPast.class,
+        loop,
+        ask ->
+            completedFuture(
+                new Past(
+                    notes.newestMillis(ask.label),
+                    notes.ranBetween(ask.fromMillis, ask.untilMillis))));
     var lived = new HashMap<String, Long>();
     BiFunction<String, Map<Integer, Long>, Testimony> testify =
         (label, byGroup) ->

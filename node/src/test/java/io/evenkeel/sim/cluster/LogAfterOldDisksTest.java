@@ -15,6 +15,7 @@ import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -552,6 +553,112 @@ class LogAfterOldDisksTest {
               .isEqualTo(new Branches(List.of(own, copys), List.of(copys)));
           assertThat(log.rounds()).contains(round);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOriginalThatRestartsJustAfterACopyBeganKeepsItsLog(boolean whole) {
+    play(
+        run -> {
+          run.begin("1m");
+          run.pass(60);
+          run.add(2);
+          long moment = run.add(3);
+          run.pass(2);
+          addRoundOfACopy(run);
+          if (whole) {
+            whileStopped(run, () -> {});
+          } else {
+            run.cluster.servers.forEach(ServerProcess::kill);
+            run.cluster.servers.forEach(ServerProcess::start);
+          }
+          run.pass(70);
+
+          assertThat(ids(run, moment)).containsExactly(1, 2, 3);
+          assertThat(ids(run, "latest")).containsExactly(1, 2, 3);
+        });
+  }
+
+  @Test
+  void aMomentAtWhichACopyShippedUnnoticedIsRefused() {
+    play(
+        run -> {
+          run.begin("1s");
+          long before = run.add(2);
+          run.pass(3);
+          run.cluster.routers.forEach(RouterProcess::kill);
+          Branch copys = addRoundOfACopy(run);
+          run.pass(310);
+          long moment = run.cluster.whole.time.millis();
+          addRound(run, copys);
+          run.restartRouters(_ -> {});
+
+          assertThat(run.restore(moment).toString()).contains("status=409", "another copy");
+          assertThat(ids(run, before)).containsExactly(1, 2);
+          assertThat(ids(run, run.add(3))).containsExactly(1, 2, 3);
+        });
+  }
+
+  /** This cluster is the copy, and the original's last round came after it had looked. */
+  @Test
+  void aLastRoundOfTheOriginalIsNotMixedWithTheCopys() {
+    play(
+        run -> {
+          run.begin("1s");
+          Branch originals = Branches.in(run.blobs()).all().getFirst();
+          var log = new Log(run.blobs());
+          var last = new ArrayList<String>();
+          whileStopped(run, () -> last.add(log.rounds().getLast()));
+          run.pass(15);
+          long late = Log.millisOf(last.getFirst()) + 1000;
+          Log.Part part = log.read(last.getFirst()).parts().getFirst();
+          log.append(originals, late, new Log.Round(List.of(afterRestart(part, late))));
+
+          assertThat(run.restore(run.add(2)).toString()).contains("status=409", "another copy");
+        });
+  }
+
+  /** To the servers, a copy that began while they were all down is a history that they lost. */
+  @Test
+  @KnownBug(value = "copy-supplies-moments", failsAt = "a moment of the original's")
+  void aCopyThatRanOnlyWhileItsOriginalWasDownSuppliesNoMoment() {
+    play(
+        run -> {
+          run.begin("1m");
+          run.pass(60);
+          run.add(2);
+          var moments = new ArrayList<Long>();
+          whileStopped(
+              run,
+              () -> {
+                run.pass(5);
+                moments.add(run.cluster.whole.time.millis());
+                addRoundOfACopy(run);
+                run.pass(5);
+              });
+          run.pass(15);
+
+          if (run.restore(moments.getFirst()).status() == 200) {
+            assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt())
+                .as("a moment of the original's")
+                .isEqualTo(2);
+          }
+        });
+  }
+
+  private static Branch addRoundOfACopy(BackupScript run) {
+    Branch own = Branches.in(run.blobs()).all().getLast();
+    Branch copys = own.relabelled(0, run.cluster.whole.time.millis());
+    copys.store(run.blobs());
+    addRound(run, copys);
+    return copys;
+  }
+
+  private static void addRound(BackupScript run, Branch label) {
+    var log = new Log(run.blobs());
+    long now = run.cluster.whole.time.millis();
+    Log.Part last = log.read(log.rounds().getLast()).parts().getFirst();
+    log.append(label, now, new Log.Round(List.of(afterRestart(last, now))));
   }
 
   @Test
