@@ -74,6 +74,11 @@ final class Analysis {
     return index != null && schema == null;
   }
 
+  /** Whether {@link #of} may find a listing {@link Unreadable}. */
+  boolean mayRefuse() {
+    return stage == Stage.BUILT;
+  }
+
   /** Whether the mapping that the listing was checked against has arrived. */
   boolean knows(Listing listing) {
     return index != null && listing.mappingVersion() <= index.mappingVersion();

@@ -214,14 +214,18 @@ final class Indexer implements AutoCloseable {
   }
 
   private void indexChanges(StoreFollower current) throws IOException {
-    long now = clock.nowNanos();
-    long deadline = now + SLICE_NANOS;
-    for (var entry = backlog.peek(); entry != null && now - deadline < 0; entry = backlog.peek()) {
+    long started = clock.nowNanos();
+    long bytes = 0;
+    for (var entry = backlog.peek();
+        entry != null && clock.nowNanos() - started < SLICE_NANOS;
+        entry = backlog.peek()) {
       current.apply(entry, parts.maps().current());
-      long started = now;
-      now = clock.nowNanos();
-      lag.indexed(entry.bytes(), now - started);
+      bytes += entry.bytes();
       backlog.done();
+    }
+    current.flush();
+    if (bytes > 0) {
+      lag.indexed(bytes, clock.nowNanos() - started);
     }
   }
 

@@ -12,6 +12,7 @@ import io.evenkeel.index.shelf.ChangeRate;
 import io.evenkeel.index.shelf.FoldPolicy;
 import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Parallel;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -37,11 +39,14 @@ final class LocalIndex implements AutoCloseable {
   /** Each owner's listings are on one of them, so that a cover reads one base and one delta. */
   private static final int STANDBY_SHELVES = 4;
 
+  private static final int SERVED = 0;
+
   private final Edition edition;
   private final int self;
   private final Clock clock;
   private final Shelf served;
-  private final List<Shelf> standby = new ArrayList<>();
+  private final List<Shelf> standby;
+  private final List<Shelf> shelves;
   private long servedChanges;
   private boolean changed = true;
 
@@ -55,27 +60,31 @@ final class LocalIndex implements AutoCloseable {
     // An earlier release, if the server is taken back to it, would trust this file over the store.
     Files.deleteIfExists(folder.resolve("checkpoint"));
     Base.requireRoomForAll(folder);
-    served =
-        new Shelf(
-            folder.resolve("served"),
-            FoldPolicy.of(true, self),
-            new ChangeRate(clock.nowNanos()),
-            wake,
-            clock.nowNanos());
+    Path parent = folder.resolve("standby");
+    List<Path> paths =
+        IntStream.range(0, STANDBY_SHELVES).mapToObj(i -> parent.resolve("" + i)).toList();
+    deleteAllBut(parent, paths);
+    long now = clock.nowNanos();
+    var standbyRate = new ChangeRate(now);
+    var opened = new Shelf[1 + STANDBY_SHELVES];
     try {
-      Path parent = folder.resolve("standby");
-      List<Path> paths =
-          IntStream.range(0, STANDBY_SHELVES).mapToObj(i -> parent.resolve("" + i)).toList();
-      deleteAllBut(parent, paths);
-      var rate = new ChangeRate(clock.nowNanos());
-      for (Path path : paths) {
-        FoldPolicy policy = FoldPolicy.of(false, self + standby.size());
-        standby.add(new Shelf(path, policy, rate, wake, clock.nowNanos()));
-      }
+      Parallel.forEach(
+          IntStream.range(0, opened.length).boxed().toList(),
+          i ->
+              opened[i] =
+                  new Shelf(
+                      i == SERVED ? folder.resolve("served") : paths.get(i - 1),
+                      FoldPolicy.of(i == SERVED, self + Math.max(0, i - 1)),
+                      i == SERVED ? new ChangeRate(now) : standbyRate,
+                      wake,
+                      now));
     } catch (IOException | RuntimeException e) {
-      close();
+      Stream.of(opened).filter(Objects::nonNull).forEach(Shelf::close);
       throw e;
     }
+    shelves = List.of(opened);
+    served = opened[SERVED];
+    standby = shelves.subList(1, opened.length);
     servedChanges = clock.nowNanos();
   }
 
@@ -111,14 +120,22 @@ final class LocalIndex implements AutoCloseable {
 
   /**
    * Indexes a listing in a {@linkplain Visibility#range range}. It must not be a tombstone, nor its
-   * id have a live slot.
+   * id have a live slot. Several threads may add at once, each to {@linkplain #shelfOf shelves} of
+   * its own.
    */
   void add(int range, Listing listing, long firstSeqNo, AnalysedListing values) throws IOException {
-    boolean own = listing.owner().server() == self;
-    (own ? served : standby.get(Math.floorMod(listing.owner().server(), STANDBY_SHELVES)))
-        .add(range, listing, firstSeqNo, values, clock.nowNanos());
-    servedChanges += own ? 1 : 0;
+    int shelf = shelfOf(listing);
+    shelves.get(shelf).add(range, listing, firstSeqNo, values, clock.nowNanos());
+    if (shelf == SERVED) {
+      servedChanges++;
+    }
     changed = true;
+  }
+
+  /** The number of the shelf that a listing goes on. */
+  int shelfOf(Listing listing) {
+    int owner = listing.owner().server();
+    return owner == self ? SERVED : 1 + Math.floorMod(owner, STANDBY_SHELVES);
   }
 
   /** Removes every form of a listing. */
@@ -248,7 +265,7 @@ final class LocalIndex implements AutoCloseable {
   }
 
   private Stream<Shelf> shelves() {
-    return Stream.concat(Stream.of(served), standby.stream());
+    return shelves.stream();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Parallel;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
@@ -13,12 +14,14 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +44,10 @@ final class StoreFollower implements AutoCloseable {
   /** The halves of splits that have yet to pass an {@link Audit}. */
   private final SequencedSet<Integer> unaudited = new LinkedHashSet<>();
 
-  private @Nullable Reconciliation reconciling;
+  /** By group. There is one for each core at most, and no two share any hashes. */
+  private final Map<Integer, Reconciliation> reconciling = new LinkedHashMap<>();
+
+  private final Additions additions;
   private @Nullable Audit auditing;
 
   /** What the scan stands at, until the listing changes or the edition is no longer being built. */
@@ -53,7 +59,6 @@ final class StoreFollower implements AutoCloseable {
   /** The groups outside which it last found no listing. */
   private @Nullable Set<Integer> lastKept;
 
-  private long publishedAtScan;
   private boolean marksChanged;
   private boolean withheld;
 
@@ -64,6 +69,7 @@ final class StoreFollower implements AutoCloseable {
     this.records = records;
     this.backlog = backlog;
     analysis = new Analysis(index.edition());
+    additions = new Additions(index, analysis);
   }
 
   LocalIndex index() {
@@ -75,7 +81,10 @@ final class StoreFollower implements AutoCloseable {
     return index.isReopened() && backlog.heard(group).resets() == 1;
   }
 
-  /** Indexes an entry, unless a scan has covered it or will. The map must be no older than it. */
+  /**
+   * Indexes an entry, unless a scan has covered it or will. The map must be no older than it. Its
+   * listings may wait for {@link #flush}.
+   */
   void apply(Backlog.Entry entry, ClusterMap map) throws IOException {
     GroupProgress mark = marks.get(entry.group());
     Backlog.Split split = entry.split();
@@ -148,10 +157,13 @@ final class StoreFollower implements AutoCloseable {
     Listing after = change.after();
     int range = Visibility.range(group, mark(group).depth());
     var taken = LocalIndex.Taken.NOTHING;
-    if (reconciling != null && reconciling.group() == group) {
-      reconciling.skip(change.latest());
+    Reconciliation scanning = reconciling.get(group);
+    if (scanning != null) {
+      scanning.skip(change.latest());
+      flush();
       index.remove(change.latest());
     } else if (before != null && !before.deleted()) {
+      flush();
       taken =
           index.take(
               before, change.isMove() && change.analysis().length == 0 && Intake.isSmall(before));
@@ -163,80 +175,108 @@ final class StoreFollower implements AutoCloseable {
       index.add(range, change.latest(), taken.firstSeqNo(), moved);
     } else if (after != null && !after.deleted()) {
       try {
-        Intake.add(index, analysis, range, after, taken.firstSeqNo(), change.analysis());
+        additions.add(range, after, taken.firstSeqNo(), change.analysis());
       } catch (Analysis.Unreadable _) {
         backlog.reset(group); // Its scan will stop at the listing, if that is still there.
       }
     }
   }
 
+  /**
+   * Indexes what the entries so far have left waiting. Do this before anything but {@link #apply}.
+   */
+  void flush() throws IOException {
+    additions.flush();
+  }
+
   /** The groups that are waiting or being reconciled. */
   List<Integer> unready() {
     return backlog.groups().stream()
-        .filter(group -> isWaiting(group) || (reconciling != null && reconciling.group() == group))
+        .filter(group -> isWaiting(group) || reconciling.containsKey(group))
         .toList();
   }
 
   /** Reconciles waiting groups until the deadline. Returns whether there was anything to do. */
   boolean reconcile(ClusterMap map, Clock clock, long deadlineNanos) throws IOException {
     boolean worked = false;
-    unreadable = null;
-    for (Reconciliation work = current(map); work != null; work = current(map)) {
-      int group = work.group();
-      if (analysis.follow(map)) {
-        while (step(work)) {
-          if (clock.nowNanos() - deadlineNanos >= 0) {
-            return true;
-          }
-        }
+    do {
+      if (!reconcileSome(map, clock, deadlineNanos)) {
+        return worked;
       }
-      if (!work.scanned() || analysis.cameTooLate()) {
-        break;
-      }
-      work.finish();
-      // Only the last batch of moves is sure to be remembered by every listing that it moved.
-      // If none has moved, as in a new index, every generation is the same.
-      long generation = work.generation();
-      long floor = generation == 0 ? 0 : Math.max(publishedAtScan, generation - 1);
-      marks.put(group, mark(group).withGeneration(generation).withFloor(floor));
-      stopReconciling();
-      marksChanged = true;
       worked = true;
-    }
-    return worked;
+    } while (clock.nowNanos() - deadlineNanos < 0);
+    return true;
   }
 
   /** A group is never ready past a listing that cannot be read, so no restart can forget one. */
-  private boolean step(Reconciliation work) throws IOException {
-    try {
-      return work.step(analysis);
-    } catch (Analysis.Unreadable e) {
-      unreadable = e;
-      return false;
+  private boolean reconcileSome(ClusterMap map, Clock clock, long deadlineNanos)
+      throws IOException {
+    unreadable = null;
+    beginMore(map);
+    List<Reconciliation> all = List.copyOf(reconciling.values());
+    var advanced = new AtomicBoolean();
+    if (!all.isEmpty() && analysis.follow(map)) {
+      Parallel.forEach(
+          all, work -> advanced.compareAndSet(false, work.compare(analysis, clock, deadlineNanos)));
+      for (Reconciliation work : all) {
+        try {
+          advanced.compareAndSet(false, work.addLacking(additions));
+        } catch (Analysis.Unreadable e) {
+          unreadable = unreadable == null ? e : unreadable;
+        }
+      }
+      flush();
     }
+    for (Reconciliation work : all) {
+      if (work.scanned() && !analysis.cameTooLate()) {
+        finish(work);
+        advanced.set(true);
+      }
+    }
+    return advanced.get();
+  }
+
+  private void finish(Reconciliation work) {
+    work.finish();
+    // Only the last batch of moves is sure to be remembered by every listing that it moved.
+    // If none has moved, as in a new index, every generation is the same.
+    long generation = work.generation();
+    long floor = generation == 0 ? 0 : Math.max(work.publishedAtScan(), generation - 1);
+    marks.put(work.group(), mark(work.group()).withGeneration(generation).withFloor(floor));
+    stopReconciling(work);
+    marksChanged = true;
   }
 
   Analysis.@Nullable Unreadable unreadable() {
     return unreadable;
   }
 
-  private @Nullable Reconciliation current(ClusterMap map) {
-    if (reconciling != null && isWaiting(reconciling.group())) {
-      marks.remove(reconciling.group());
-      stopReconciling();
+  /** It begins one at most, since that reads every slot. */
+  private void beginMore(ClusterMap map) {
+    for (Reconciliation work : List.copyOf(reconciling.values())) {
+      if (isWaiting(work.group())) {
+        marks.remove(work.group());
+        stopReconciling(work);
+      }
     }
-    if (reconciling == null) {
+    if (reconciling.size() < Parallel.width()) {
       backlog.groups().stream()
           .filter(
               group -> isWaiting(group) && !backlog.isUnborn(group) && group < map.groups().size())
+          .filter(
+              group -> reconciling.keySet().stream().noneMatch(other -> areKin(group, other, map)))
           .max(Comparator.comparing(this::isResuming)) // The quick ones first.
           .ifPresent(group -> begin(group, map));
     }
-    return reconciling;
+  }
+
+  /** Whether one of two groups was split from the other, however long ago. */
+  private static boolean areKin(int group, int other, ClusterMap map) {
+    Ranges now = map.ranges();
+    return now.overlap(group, now.firstDepth(group), other, now.firstDepth(other));
   }
 
   private void begin(int group, ClusterMap map) {
-    publishedAtScan = map.group(group).generation();
     ranges = map.ranges();
     Backlog.Heard heard = backlog.heard(group);
     RecordReader.Scan scan = records.scan(group, index.id());
@@ -255,9 +295,10 @@ final class StoreFollower implements AutoCloseable {
           }
         });
     stopAuditing(group);
-    reconciling = new Reconciliation(ranges, group, depth, scan, index);
+    var work = new Reconciliation(map, group, depth, scan, index);
+    reconciling.put(group, work);
     marks.put(group, new GroupProgress(heard.resets(), depth, scan.point(), 0, heard.generation()));
-    reconciling.start();
+    work.start();
   }
 
   boolean hasUnaudited() {
@@ -343,9 +384,7 @@ final class StoreFollower implements AutoCloseable {
 
   private Map<Integer, GroupProgress> ready() {
     Map<Integer, GroupProgress> ready = new HashMap<>(marks);
-    if (reconciling != null) {
-      ready.remove(reconciling.group());
-    }
+    ready.keySet().removeAll(reconciling.keySet());
     return ready;
   }
 
@@ -359,16 +398,14 @@ final class StoreFollower implements AutoCloseable {
     withheld = all;
   }
 
-  private void stopReconciling() {
-    if (reconciling != null) {
-      reconciling.close();
-      reconciling = null;
-    }
+  private void stopReconciling(Reconciliation work) {
+    reconciling.remove(work.group());
+    work.close();
   }
 
   @Override
   public void close() {
-    stopReconciling();
+    List.copyOf(reconciling.values()).forEach(this::stopReconciling);
     if (auditing != null) {
       stopAuditing(auditing.group());
     }

@@ -7,6 +7,10 @@ import java.util.concurrent.Executor;
 
 /** The threads of a real node. Thread-safe. */
 public final class SystemThreads implements Threads {
+  /** The node's part of the machine. */
+  static final int CORES =
+      Math.max(1, Integer.getInteger("evenkeel.cores", Runtime.getRuntime().availableProcessors()));
+
   private static final Duration LONGEST_IDLE = Duration.ofSeconds(5);
 
   private final Deque<Runnable> closers = new ConcurrentLinkedDeque<>();
@@ -36,7 +40,7 @@ public final class SystemThreads implements Threads {
 
   @Override
   public int cores() {
-    return Integer.getInteger("evenkeel.cores", Runtime.getRuntime().availableProcessors());
+    return CORES;
   }
 
   @Override

@@ -72,6 +72,7 @@ class DamagedIndexTest extends OneIndexedServer {
 
   private void turnNursesIntoPurses() throws IOException {
     for (Path file : files().toList()) {
+      BaseMemory.unpack(file);
       int at = new String(Files.readAllBytes(file), ISO_8859_1).indexOf("nurse");
       try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
         channel.write(ByteBuffer.wrap("purse".getBytes(UTF_8)), at);

@@ -45,6 +45,7 @@ class ReconciliationTest {
               List.of(change),
               0);
           follower.apply(backlog.peek(), store.current());
+          follower.flush();
           backlog.done();
         }
         assertAgrees(follower.snapshot(), store);

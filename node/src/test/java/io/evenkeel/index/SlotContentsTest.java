@@ -7,6 +7,7 @@ import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.BaseMemory;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
+import io.evenkeel.index.base.Layout;
 import io.evenkeel.index.base.SlotContents;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
@@ -79,7 +80,12 @@ class SlotContentsTest {
   void damageIsNotCopied(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("base");
     Base base =
-        Fold.write(SmallIndex.deltas(IRREGULAR, List.of(NESTED)), file, new Cancellation()).base();
+        Fold.write(
+                SmallIndex.deltas(IRREGULAR, List.of(NESTED)),
+                Layout.QUICK,
+                file,
+                new Cancellation())
+            .base();
 
     BaseMemory.replace(base, "zebra", "cobra");
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
+import io.evenkeel.index.base.Layout;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.segment.LiveSegment;
@@ -76,7 +77,8 @@ public final class SmallIndex {
     }
     try {
       Path folder = Files.createTempDirectory("base");
-      Base base = Fold.write(sources, folder.resolve("base"), new Cancellation()).base();
+      Base base =
+          Fold.write(sources, Layout.QUICK, folder.resolve("base"), new Cancellation()).base();
       Files.delete(base.path());
       Files.delete(folder);
       return List.of(LiveSegment.of(base));

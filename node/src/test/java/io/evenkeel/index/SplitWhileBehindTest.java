@@ -67,6 +67,7 @@ class SplitWhileBehindTest {
   @Test
   void theWholeDoesNotAnswerForAHalfThatIsReset() throws IOException {
     follower.apply(backlog.peek(), store.current());
+    follower.flush();
     backlog.done();
     backlog.split(new Backlog.Split(0, 0, CHILD), 0);
 
@@ -92,6 +93,7 @@ class SplitWhileBehindTest {
   private void applyAll() throws IOException {
     for (; backlog.peek() != null; backlog.done()) {
       follower.apply(backlog.peek(), store.current());
+      follower.flush();
     }
   }
 

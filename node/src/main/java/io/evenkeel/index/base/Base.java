@@ -30,7 +30,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 /** A segment in a file, held in memory until its last holder releases it. Thread-safe. */
 public final class Base extends Segment {
   /** Changes whenever a file written before could be misread. Such a file is deleted. */
-  public static final int FORMAT = 14;
+  public static final int FORMAT = 15;
 
   private static final int SIGHTS_KEPT = 64;
 
@@ -93,7 +93,10 @@ public final class Base extends Segment {
    * @throws IOException also if it is unfinished, damaged, of another format or has stale terms
    */
   public static Base open(Path path, Cancellation cancellation) throws IOException {
-    BaseFile file = BaseFile.open(path, CopyRoom.ofProcess, cancellation);
+    return of(BaseFile.open(path, CopyRoom.ofProcess, cancellation));
+  }
+
+  static Base of(BaseFile file) {
     return new Base(file, Contents.CODEC.decode(file.table()), new AtomicInteger(1));
   }
 
@@ -115,7 +118,7 @@ public final class Base extends Segment {
 
   private static long bytesToOpen(Path path) {
     try {
-      return BaseFile.checkFooter(path);
+      return Footer.read(path).plainBytes();
     } catch (IOException _) {
       return 0; // It will be deleted.
     }

@@ -3,12 +3,8 @@ package io.evenkeel.index.base;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.evenkeel.index.segment.Memory;
-import io.evenkeel.schema.analysis.TextLibraries;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -16,16 +12,14 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file that {@link FileWriter} wrote: sections, a table, and a footer. The footer is where the
- * table starts, the {@link TextLibraries} that made its terms, the format, and the checksum of all
- * that comes before the checksum.
+ * What {@link FileWriter} wrote: sections, a table, and a {@link Footer}. On disk it is {@linkplain
+ * Packing compressed}, unless it may have to be mapped.
  *
- * <p>Its memory is a <em>copy</em> that was checked after it was read, so no damage to the file can
- * reach it. If its {@link CopyRoom} allows that, the file itself is mapped at the same address
- * while the copy has no room.
+ * <p>Its memory is a <em>copy</em> that its fold made, or that was checked after it was read, so no
+ * damage to the file can reach it. If its {@link CopyRoom} allows that, the file itself is mapped
+ * at the same address while the copy has no room.
  */
 final class BaseFile {
-  private static final int FOOTER_BYTES = 20;
   private static final int BYTES_AT_ONCE = 4 << 20;
 
   /**
@@ -42,72 +36,35 @@ final class BaseFile {
   private final int checksum;
   private volatile boolean copied;
 
-  private BaseFile(Path path, MemorySegment memory, boolean copied, CopyRoom room) {
+  /** Takes over the memory, which must be whole. */
+  BaseFile(Path path, MemorySegment memory, boolean copied, CopyRoom room) {
     this.path = path;
     this.memory = memory;
     this.copied = copied;
     this.room = room;
     checksum = checksumIn(memory);
+    room.add(this);
   }
 
   /** Checks it, and throws if it is not whole. */
   static BaseFile open(Path path, CopyRoom room, Cancellation cancellation) throws IOException {
-    long bytes = checkFooter(path);
-    MemorySegment copy = copy(path, bytes, room);
+    if (room.maps()) {
+      Packing.unpack(path);
+    }
+    Footer footer = Footer.read(path);
+    MemorySegment copy = copy(path, footer, room);
     if (copy == null && !room.maps()) {
-      throw new NoMemoryException(bytes);
+      throw new NoMemoryException(footer.plainBytes());
     }
-    MemorySegment memory =
-        checked(path, copy != null ? copy : Pages.ofFile(path, bytes), cancellation);
-    var file = new BaseFile(path, memory, copy != null, room);
-    room.add(file);
-    return file;
+    MemorySegment memory = copy != null ? copy : Pages.ofFile(path, footer.plainBytes());
+    return new BaseFile(path, checked(path, memory, cancellation), copy != null, room);
   }
 
-  /** Returns the file's length, or throws if its footer shows that it is of no use. */
-  static long checkFooter(Path path) throws IOException {
-    try (var channel = FileChannel.open(path)) {
-      long bytes = channel.size();
-      ByteBuffer footer = ByteBuffer.allocate(FOOTER_BYTES).order(ByteOrder.nativeOrder());
-      if (bytes < FOOTER_BYTES
-          || channel.read(footer, bytes - FOOTER_BYTES) < FOOTER_BYTES
-          || footer.getInt(Long.BYTES + Integer.BYTES) != Base.FORMAT) {
-        throw unusable(path);
-      }
-      int libraries = footer.getInt(Long.BYTES);
-      if (libraries != TextLibraries.STAMP) {
-        throw new IOException(
-            "%s has the terms of %s, and this server runs %s"
-                .formatted(
-                    path,
-                    TextLibraries.describe(libraries),
-                    TextLibraries.describe(TextLibraries.STAMP)));
-      }
-      return bytes;
-    }
-  }
-
-  /** Gives null if there is no room, which other processes may also take meanwhile. */
-  private static @Nullable MemorySegment copy(Path path, long bytes, CopyRoom room)
+  /** Gives null if there is no room. */
+  private static @Nullable MemorySegment copy(Path path, Footer footer, CopyRoom room)
       throws IOException {
-    if (!room.has(bytes, 0)) {
-      return null;
-    }
-    MemorySegment copy = Pages.anonymous(bytes);
-    long at = 0;
-    try (var channel = FileChannel.open(path)) {
-      while (at < bytes && room.has(bytes, at)) {
-        ByteBuffer part = copy.asSlice(at, Math.min(BYTES_AT_ONCE, bytes - at)).asByteBuffer();
-        if (channel.read(part) < 0) {
-          throw unusable(path);
-        }
-        at += part.position();
-      }
-      return at < bytes ? null : copy;
-    } finally {
-      if (at < bytes) {
-        Pages.free(copy);
-      }
+    try (var copy = new GrowingCopy(room, footer.plainBytes())) {
+      return Packing.read(path, footer, copy::add) ? copy.take() : null;
     }
   }
 
@@ -116,17 +73,13 @@ final class BaseFile {
       throws IOException {
     try {
       if (!isIntact(memory, cancellation)) {
-        throw unusable(path);
+        throw Footer.unusable(path);
       }
       return memory;
     } catch (IOException | RuntimeException e) {
       Pages.free(memory);
       throw e;
     }
-  }
-
-  private static IOException unusable(Path path) {
-    return new IOException(path + " is unfinished, damaged or of another format");
   }
 
   boolean isCopied() {
@@ -138,7 +91,8 @@ final class BaseFile {
    * if the file is damaged or gone, or if a copy has no room. Call it on {@link #CLOSER}.
    */
   void exchange() throws IOException {
-    MemorySegment other = copied ? Pages.ofFile(path, bytes()) : copy(path, bytes(), room);
+    MemorySegment other =
+        copied ? Pages.ofFile(path, bytes()) : copy(path, new Footer(bytes(), false), room);
     if (other == null) {
       return;
     }
@@ -191,7 +145,7 @@ final class BaseFile {
   }
 
   byte[] table() {
-    long end = bytes() - FOOTER_BYTES;
+    long end = bytes() - Footer.BYTES;
     long start = Memory.i64(address() + end);
     return memory.asSlice(start, end - start).toArray(JAVA_BYTE);
   }

@@ -71,7 +71,8 @@ final class ChildrenWriter {
 
   private Contents.Nested write(String path, List<Source> sources, FileWriter out)
       throws IOException {
-    var seating = new Seating(sources.stream().map(Source::live).toList(), cancellation);
+    var seating =
+        new Seating(sources.stream().map(Source::live).toList(), parents.layout(), cancellation);
     int[] parentOf = new int[seating.size()];
     int[] starts = new int[parents.size() + 1];
     for (int slot = 0; slot < parentOf.length; slot++) {

@@ -89,7 +89,7 @@ final class EntriesWriter implements AutoCloseable {
   }
 
   /** Writes a key's entry from the postings that were gathered, and returns its place. */
-  int write(int key, BytesRef term, int count, boolean busy) throws IOException {
+  int write(int key, BytesRef term, int count, int bitmapFrom) throws IOException {
     if (impacts != null) {
       impacts.add(key, slots, details, count);
     }
@@ -98,7 +98,7 @@ final class EntriesWriter implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       runs |= 1L << (slots[i] >>> Slots.RUN_SHIFT);
     }
-    boolean bitmap = KeyEntry.takesBitmap(count, norms.length, busy);
+    boolean bitmap = KeyEntry.takesBitmap(count, norms.length, bitmapFrom);
     long entry = buffer.address() + buffered;
     Memory.put32(entry + KeyEntry.COUNT, count);
     Memory.put32(entry + KeyEntry.NUMBER, key);

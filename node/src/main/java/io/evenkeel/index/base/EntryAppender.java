@@ -96,7 +96,7 @@ final class EntryAppender {
     long header = KeyEntry.body(old) - old;
     // The fewer its postings, the less they say of those to come.
     int room = (int) GrowingTerms.foresee(count, slots, count);
-    boolean bitmap = isBitmap(old) || KeyEntry.takesBitmap(count, slots, false);
+    boolean bitmap = isBitmap(old) || KeyEntry.takesBitmap(count, slots, KeyEntry.BITMAP_FROM);
     if (!bitmap && count <= Slots.WORDS) {
       room = Math.min(room, Slots.WORDS + 1); // Then it is known whether it takes a bitmap.
     }

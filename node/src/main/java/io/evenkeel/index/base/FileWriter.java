@@ -3,7 +3,6 @@ package io.evenkeel.index.base;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.evenkeel.schema.analysis.TextLibraries;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -11,15 +10,15 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a {@link BaseFile} from start to end. It never syncs: a file that a crash cuts short fails
- * its checksum, and its listings are indexed again.
+ * Writes a {@link BaseFile} from start to end, to its file and to the memory that will be searched.
+ * It never syncs: a file that a crash cuts short fails its checksum, and its listings are indexed
+ * again.
  */
 final class FileWriter implements AutoCloseable {
-  /** Whole, aligned writes of this size let Linux hold the file in huge pages. */
-  private static final int BUFFER_BYTES = 2 << 20;
-
+  private static final int BUFFER_BYTES = Packing.BLOCK_BYTES;
   private static final int ALIGNMENT = 64;
 
   private final Path path;
@@ -28,18 +27,27 @@ final class FileWriter implements AutoCloseable {
   private final Arena arena = Arena.ofConfined();
   private final MemorySegment buffer = arena.allocate(BUFFER_BYTES);
   private final CRC32C checksum = new CRC32C();
+  private final CopyRoom room;
+
+  // A file that may be mapped has neither. It is plain, and is opened once it is written.
+  private final @Nullable GrowingCopy copy;
+  private final Packing.@Nullable Writer packing;
+
   private long flushed;
   private int buffered;
 
-  FileWriter(Path path, Cancellation cancellation) throws IOException {
+  FileWriter(Path path, CopyRoom room, Cancellation cancellation) throws IOException {
     this.path = path;
+    this.room = room;
     this.cancellation = cancellation;
     try {
+      copy = room.maps() ? null : new GrowingCopy(room, 0);
       channel = FileChannel.open(path, CREATE_NEW, WRITE);
     } catch (IOException e) {
-      arena.close();
+      freeMemory();
       throw e;
     }
+    packing = room.maps() ? null : new Packing.Writer(channel, arena);
   }
 
   /** A name beside this file's, for one temporary file at a time. */
@@ -74,29 +82,50 @@ final class FileWriter implements AutoCloseable {
     }
   }
 
-  void finish(byte[] table) throws IOException {
+  /** Ends the file, which the caller then holds. */
+  BaseFile finish(byte[] table) throws IOException {
     long start = section(MemorySegment.ofArray(table));
-    append(MemorySegment.ofArray(new long[] {start}));
-    append(MemorySegment.ofArray(new int[] {TextLibraries.STAMP, Base.FORMAT}));
-    flush();
-    append(MemorySegment.ofArray(new int[] {(int) checksum.getValue()}));
-    flush();
+    checksum.update(buffer.asSlice(0, buffered).asByteBuffer());
+    append(MemorySegment.ofBuffer(Footer.of(start, checksum)));
+    if (buffered > 0) {
+      flush();
+    }
+    if (copy == null || packing == null) {
+      return BaseFile.open(path, room, cancellation);
+    }
+    packing.finish();
+    channel.close();
+    return new BaseFile(path, copy.take(), true, room);
   }
 
   private void flush() throws IOException {
     ByteBuffer bytes = buffer.asSlice(0, buffered).asByteBuffer();
     checksum.update(bytes);
-    for (bytes.rewind(); bytes.hasRemaining(); ) {
-      channel.write(bytes);
+    if (copy == null || packing == null) {
+      Packing.write(channel, bytes);
+    } else if (copy.add(bytes)) {
+      packing.add(bytes);
+    } else {
+      throw new NoMemoryException(flushed + buffered);
     }
     flushed += buffered;
     buffered = 0;
     cancellation.check();
   }
 
+  private void freeMemory() {
+    if (copy != null) {
+      copy.close();
+    }
+    arena.close();
+  }
+
   @Override
   public void close() throws IOException {
-    arena.close();
+    if (packing != null) {
+      packing.close();
+    }
+    freeMemory();
     channel.close();
   }
 }

@@ -28,18 +28,17 @@ public record Fold(Base base, Seating seating) {
    *
    * @param sources with 1 to {@link Segment#MAX_SLOTS} live listings in all
    */
-  public static Fold write(List<LiveSegment> sources, Path path, Cancellation cancellation)
+  public static Fold write(
+      List<LiveSegment> sources, Layout layout, Path path, Cancellation cancellation)
       throws IOException {
     // A fold follows the places in a file unchecked, so damage could stop the process.
     check(sources, cancellation);
-    var seating = new Seating(sources, cancellation);
-    try {
-      try (var out = new FileWriter(path, cancellation)) {
-        out.finish(Contents.CODEC.encode(write(seating, false, out, cancellation)));
-      }
+    var seating = new Seating(sources, layout, cancellation);
+    try (var out = new FileWriter(path, CopyRoom.ofProcess, cancellation)) {
+      byte[] table = Contents.CODEC.encode(write(seating, false, out, cancellation));
       // Damage must not pass into a new file, whose checksum would then vouch for it.
       check(sources, cancellation);
-      return new Fold(Base.open(path, cancellation), seating);
+      return new Fold(Base.of(out.finish(table)), seating);
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(path);
       throw e;

@@ -15,7 +15,7 @@ import java.lang.invoke.MethodHandle;
  * as well as a cache miss, which nearly doubles it. It is only advice, and works without.
  */
 final class HugePages {
-  private static final long PAGE_BYTES = 2 << 20;
+  static final long PAGE_BYTES = 2 << 20;
   private static final int MADV_HUGEPAGE = 14;
   private static final MethodHandle CALLOC =
       Libc.function("calloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
@@ -36,7 +36,11 @@ final class HugePages {
       throw new IllegalStateException("there is no room for " + bytes + " bytes of the index");
     }
     Extents.add(start, bytes);
-    advise(MemorySegment.ofAddress(start).reinterpret(bytes));
+    long from = (start + PAGE_BYTES - 1) & -PAGE_BYTES;
+    long to = (start + bytes) & -PAGE_BYTES;
+    if (from < to) {
+      advise(from, to - from);
+    }
     return start;
   }
 
@@ -51,12 +55,8 @@ final class HugePages {
     Libc.call(FREE, address);
   }
 
-  /** Advises on the whole huge pages within some memory. */
-  static void advise(MemorySegment memory) {
-    long from = (memory.address() + PAGE_BYTES - 1) & -PAGE_BYTES;
-    long to = (memory.address() + memory.byteSize()) & -PAGE_BYTES;
-    if (from < to) {
-      Libc.call(MADVISE, from, to - from, MADV_HUGEPAGE);
-    }
+  /** Advises on memory that starts at a page. */
+  static void advise(long address, long bytes) {
+    Libc.call(MADVISE, address, bytes, MADV_HUGEPAGE);
   }
 }

@@ -35,11 +35,8 @@ final class KeyEntry {
   static final int POSTING_BYTES = 3;
   static final float PEAK_STEPS = 255;
 
-  /** A key in more than one slot of this many has a bitmap. */
-  private static final int BITMAP_FROM = 32;
-
-  /** This makes a base a sixth larger, and a search 2 to 6% quicker. */
-  private static final int BUSY_BITMAP_FROM = 96;
+  /** As a rule, a key in more than one slot of this many has a bitmap. */
+  static final int BITMAP_FROM = 32;
 
   private KeyEntry() {}
 
@@ -48,9 +45,8 @@ final class KeyEntry {
     return Math.min(0xFF, (int) (saturation * PEAK_STEPS) + 1);
   }
 
-  /** A {@code busy} key is a term in a base of mostly one owner, which every search reads. */
-  static boolean takesBitmap(int postings, int slots, boolean busy) {
-    return postings > Math.max(slots / (busy ? BUSY_BITMAP_FROM : BITMAP_FROM), Slots.WORDS);
+  static boolean takesBitmap(int postings, int slots, int bitmapFrom) {
+    return postings > Math.max(slots / bitmapFrom, Slots.WORDS);
   }
 
   /** Where a list's starts begin: an even way into the entry, so that each is read whole. */

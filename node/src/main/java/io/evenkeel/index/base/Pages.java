@@ -16,6 +16,7 @@ import java.nio.file.Path;
 
 /** Memory mappings, made by hand since Java cannot put one in the place of another. */
 final class Pages {
+  private static final int PROT_NONE = 0;
   private static final int PROT_READ = 1;
   private static final int PROT_WRITE = 2;
   private static final int MAP_SHARED = 1;
@@ -37,14 +38,40 @@ final class Pages {
       Libc.function(
           "mremap",
           FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG));
+  private static final MethodHandle MPROTECT =
+      Libc.function("mprotect", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle MUNMAP =
       Libc.function("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG));
 
+  private static final long PAGE_BYTES =
+      (int) Libc.call(Libc.function("getpagesize", FunctionDescriptor.of(JAVA_INT)));
+
   private Pages() {}
 
-  /** Zeroed memory of the process's own. */
-  static MemorySegment anonymous(long bytes) throws IOException {
-    return map(bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE_ANONYMOUS, -1);
+  /** Addresses that start at a huge page, and have no memory until it is {@link #commit}ted. */
+  static MemorySegment reserve(long bytes) throws IOException {
+    MemorySegment wide = map(bytes + HugePages.PAGE_BYTES, PROT_NONE, MAP_PRIVATE_ANONYMOUS, -1);
+    long before = -wide.address() & (HugePages.PAGE_BYTES - 1);
+    if (before > 0) {
+      Libc.call(MUNMAP, wide.address(), before);
+    }
+    return wide.asSlice(before);
+  }
+
+  /** Gives zeroed memory to reserved addresses, which start at a page. */
+  static void commit(MemorySegment part) throws IOException {
+    if ((int) Libc.call(MPROTECT, part.address(), part.byteSize(), PROT_READ | PROT_WRITE) != 0) {
+      throw new NoMemoryException(part.byteSize());
+    }
+  }
+
+  /** Keeps only the first bytes of what was reserved. */
+  static MemorySegment trim(MemorySegment reserved, long bytes) {
+    long address = reserved.address();
+    long kept = Math.ceilDiv(bytes, PAGE_BYTES) * PAGE_BYTES;
+    Libc.call(MUNMAP, address + kept, reserved.byteSize() - kept);
+    Extents.add(address, bytes);
+    return reserved.asSlice(0, bytes);
   }
 
   static MemorySegment ofFile(Path path, long bytes) throws IOException {
@@ -57,7 +84,9 @@ final class Pages {
         throw new IOException(path + " cannot be opened");
       }
       try {
-        return map(bytes, PROT_READ, MAP_SHARED, file);
+        MemorySegment pages = map(bytes, PROT_READ, MAP_SHARED, file);
+        Extents.add(pages.address(), bytes);
+        return pages;
       } finally {
         Libc.call(CLOSE, file);
       }
@@ -70,8 +99,7 @@ final class Pages {
       throw new IOException(bytes + " bytes of the index cannot be mapped");
     }
     MemorySegment pages = MemorySegment.ofAddress(address).reinterpret(bytes);
-    Extents.add(address, bytes);
-    HugePages.advise(pages);
+    HugePages.advise(address, bytes);
     return pages;
   }
 

@@ -15,8 +15,6 @@ final class PairListsWriter implements AutoCloseable {
   /** A term is common if so many of one owner's listings have it. See journal/phrases.md. */
   private static final int COMMON_LISTINGS = 2_500;
 
-  private static final int MOST_COMMON = 2_048;
-
   private final int paired;
   private final int common;
   private final int bits;
@@ -24,10 +22,11 @@ final class PairListsWriter implements AutoCloseable {
   private final @Nullable Sightings sightings;
   private final int[] pairs = new int[1024];
 
-  PairListsWriter(BaseVocabulary vocabulary, FileWriter out, Cancellation cancellation) {
+  PairListsWriter(
+      BaseVocabulary vocabulary, Layout layout, FileWriter out, Cancellation cancellation) {
     this.cancellation = cancellation;
     int count = 0;
-    for (int number = 0; number < Math.min(MOST_COMMON, vocabulary.size()); number++) {
+    for (int number = 0; number < Math.min(layout.mostCommon(), vocabulary.size()); number++) {
       count += vocabulary.searchedListings(number) >= COMMON_LISTINGS ? 1 : 0;
     }
     paired = vocabulary.keys().paired();

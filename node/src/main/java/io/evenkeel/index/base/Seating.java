@@ -18,13 +18,15 @@ public final class Seating {
   private static final int SLOT_BITS = Integer.numberOfTrailingZeros(Segment.MAX_SLOTS);
 
   private final List<LiveSegment> sources;
+  private final Layout layout;
 
   /** For each new slot, its source's index and its slot there. */
   private final int[] origins;
 
   private final int mostOfOneOwner;
 
-  Seating(List<LiveSegment> sources, Cancellation cancellation) {
+  Seating(List<LiveSegment> sources, Layout layout, Cancellation cancellation) {
+    this.layout = layout;
     this.sources = sources;
     origins = new int[sources.stream().mapToInt(LiveSegment::liveCount).sum()];
     long[] keys = new long[origins.length];
@@ -131,6 +133,10 @@ public final class Seating {
   /** The part of its listings that their commonest owner has. */
   float largestShare() {
     return (float) mostOfOneOwner / size();
+  }
+
+  Layout layout() {
+    return layout;
   }
 
   List<LiveSegment> sources() {

@@ -20,7 +20,7 @@ final class TermsWriter {
   private final String name;
   private final Cancellation cancellation;
   private final int slots;
-  private final boolean ofOneOwner;
+  private final Layout layout;
   private final BaseVocabulary vocabulary;
   private final FieldKeys keys;
   private final byte[] norms;
@@ -32,7 +32,7 @@ final class TermsWriter {
     this.name = name;
     this.cancellation = cancellation;
     slots = seating.size();
-    ofOneOwner = seating.largestShare() > 0.9f;
+    layout = seating.layout();
     vocabulary = new BaseVocabulary(seating, name, cancellation);
     keys = vocabulary.keys();
     norms = new byte[slots];
@@ -50,7 +50,7 @@ final class TermsWriter {
         text ? ImpactsWriter.ifShort(norms, keys, sums.listings(), sums.tokens()) : null;
     // A token is one sighting, and may also end a pair or be stacked.
     try (var sightings = new Sightings(keys.size(), 2 * sums.tokens() + slots, out.spillPath());
-        var lists = new PairListsWriter(vocabulary, out, cancellation)) {
+        var lists = new PairListsWriter(vocabulary, layout, out, cancellation)) {
       boolean single = !text && few == null && sums.tokens() == sums.listings();
       texts = single ? writeColumn(out, sightings) : writeUnits(out, sightings, lists);
       entries = writeEntries(out, sightings, impacts);
@@ -192,8 +192,8 @@ final class TermsWriter {
             if (key < keys.terms()) {
               vocabulary.term(key, term);
             }
-            boolean busy = ofOneOwner && key < keys.terms();
-            places[key] = count == 0 ? 0 : entries.write(key, term, count, busy);
+            int bitmapFrom = layout.bitmapFrom(key < keys.terms());
+            places[key] = count == 0 ? 0 : entries.write(key, term, count, bitmapFrom);
             cancellation.check();
           }
         }

@@ -2,16 +2,19 @@ package io.evenkeel.index.shelf;
 
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
+import io.evenkeel.index.base.Layout;
 import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.runtime.Parallel;
 import io.evenkeel.runtime.Platform;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
@@ -25,34 +28,43 @@ final class BaseFolder {
   private static final Logger LOG = LoggerFactory.getLogger(BaseFolder.class);
 
   private final Path path;
+  private final Layout layout;
   private boolean intact;
 
-  BaseFolder(Path path) {
+  BaseFolder(Path path, Layout layout) {
     this.path = path;
+    this.layout = layout;
+  }
+
+  /** That of the bases which are written here. */
+  Layout layout() {
+    return layout;
   }
 
   /** Opens each file that is whole, and deletes the rest. */
   List<Base> openAll() throws IOException {
     intact = Files.isDirectory(path);
     Files.createDirectories(path);
-    List<Base> bases = new ArrayList<>();
+    Map<Path, Base> bases = new ConcurrentSkipListMap<>();
     try (Stream<Path> files = Files.list(path)) {
-      for (Path file : files.sorted().toList()) {
-        try {
-          bases.add(Base.open(file, new Cancellation()));
-        } catch (NoMemoryException e) {
-          throw e;
-        } catch (IOException e) {
-          LOG.warn("{}; its listings will be indexed again", e.getMessage());
-          IOUtils.rm(file);
-          intact = false;
-        }
-      }
+      Parallel.forEach(files.sorted().toList(), file -> open(file, bases));
     } catch (IOException | RuntimeException e) {
-      bases.forEach(Base::release);
+      bases.values().forEach(Base::release);
       throw e;
     }
-    return bases;
+    return List.copyOf(bases.values());
+  }
+
+  private void open(Path file, Map<Path, Base> bases) throws IOException {
+    try {
+      bases.put(file, Base.open(file, new Cancellation()));
+    } catch (NoMemoryException e) {
+      throw e;
+    } catch (IOException e) {
+      LOG.warn("{}; its listings will be indexed again", e.getMessage());
+      IOUtils.rm(file);
+      intact = false;
+    }
   }
 
   /** Whether {@link #openAll} found the folder, and had to delete nothing. */

@@ -1,6 +1,6 @@
 package io.evenkeel.index.shelf;
 
-/** How fast the slots of one or more shelves are filled and killed. Confined to their thread. */
+/** How fast the slots of one or more shelves are filled and killed. Thread-safe. */
 public final class ChangeRate {
   /** It is a mean over about this long, so a pause does not end a bulk load. */
   private static final double SECONDS = 2;
@@ -13,18 +13,20 @@ public final class ChangeRate {
     readAtNanos = nowNanos;
   }
 
-  void add(int changes) {
+  synchronized void add(int changes) {
     sinceRead += changes;
   }
 
-  double perSecond() {
+  synchronized double perSecond() {
     return perSecond;
   }
 
-  void update(long nowNanos) {
-    double halfDecay = Math.exp((readAtNanos - nowNanos) / 1e9 / 2 / SECONDS);
+  synchronized void update(long nowNanos) {
+    // Another thread may have read the clock later, and come first.
+    long passedNanos = Math.max(0, nowNanos - readAtNanos);
+    double halfDecay = Math.exp(-passedNanos / 1e9 / 2 / SECONDS);
     perSecond = (perSecond * halfDecay + sinceRead / SECONDS) * halfDecay;
     sinceRead = 0;
-    readAtNanos = nowNanos;
+    readAtNanos += passedNanos;
   }
 }

@@ -3,6 +3,7 @@ package io.evenkeel.index.shelf;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
+import io.evenkeel.index.base.Layout;
 import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.base.Seating;
 import io.evenkeel.index.segment.LiveSegment;
@@ -35,9 +36,15 @@ final class FoldJob {
   /** What any fold needs for its buffers. */
   static final long LEAST_HEAP_BYTES = 16 << 20;
 
-  /** The folds of all indexes together may need as much as the largest and two small ones. */
+  /**
+   * The folds of all indexes together may need as much as the largest and two small ones, and as
+   * much again for each further GiB of the heap.
+   */
   private static final Semaphore HEAP_BYTES =
-      new Semaphore((int) (FoldPolicy.MOST_HEAP_BYTES + 2 * LEAST_HEAP_BYTES));
+      new Semaphore(
+          (int)
+              ((FoldPolicy.MOST_HEAP_BYTES + 2 * LEAST_HEAP_BYTES)
+                  * Math.min(8, 1 + (Runtime.getRuntime().maxMemory() >> 30))));
 
   private static final Counter LISTINGS =
       Counter.builder()
@@ -64,7 +71,7 @@ final class FoldJob {
         .execute(
             () -> {
               try {
-                result.complete(write(file));
+                result.complete(write(file, folder.layout()));
               } catch (IOException | InterruptedException | RuntimeException | InternalError e) {
                 result.completeExceptionally(lackedRoom(e, folder) ? new NoRoomException(e) : e);
               }
@@ -85,7 +92,7 @@ final class FoldJob {
                 live -> live.segment() instanceof Base base && !base.isIntact(new Cancellation()));
   }
 
-  private Fold write(Path file) throws IOException, InterruptedException {
+  private Fold write(Path file, Layout layout) throws IOException, InterruptedException {
     long needed = sources.stream().mapToLong(FoldPolicy::heapToFold).sum();
     int bytes = (int) Math.clamp(needed, LEAST_HEAP_BYTES, FoldPolicy.MOST_HEAP_BYTES);
     while (!HEAP_BYTES.tryAcquire(bytes, 100, TimeUnit.MILLISECONDS)) {
@@ -93,7 +100,7 @@ final class FoldJob {
     }
     HeapShare.FOLDS.add(bytes);
     try {
-      return Fold.write(sources, file, cancellation);
+      return Fold.write(sources, layout, file, cancellation);
     } finally {
       HeapShare.FOLDS.add(-bytes);
       HEAP_BYTES.release(bytes);

@@ -1,5 +1,6 @@
 package io.evenkeel.index.shelf;
 
+import io.evenkeel.index.base.Layout;
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.NumberField;
@@ -18,19 +19,34 @@ import java.util.List;
  *
  * @param deltaListings how many listings a delta takes at least before it is folded
  * @param calmRatio the ratio while few listings arrive
+ * @param layout that of the bases
  */
-public record FoldPolicy(int deltaListings, double calmRatio) {
+public record FoldPolicy(int deltaListings, double calmRatio, Layout layout) {
+  /**
+   * Takes a tenth off a server's index, in memory and on disk. It is off because covers, and so
+   * hedges, then cost about a third more. Turn it on if memory is shorter than cores. See
+   * journal/lean-bases.md.
+   */
+  private static final boolean LEANEST_STANDBY = Boolean.getBoolean("evenkeel.leanestStandby");
+
   /** Every search reads these, so they are kept to one base and the delta. */
-  private static final FoldPolicy SERVED = new FoldPolicy(384, 24);
+  private static final FoldPolicy SERVED = new FoldPolicy(384, 24, Layout.QUICK);
 
   /**
    * These are read only to cover for a neighbour. They are two thirds of a server's memory, which a
    * lower ratio would let dead slots swell by more than a ninth.
    */
-  private static final FoldPolicy STANDBY = new FoldPolicy(512, 12);
+  private static final FoldPolicy STANDBY =
+      new FoldPolicy(512, 12, LEANEST_STANDBY ? Layout.LEANEST : Layout.LEAN);
 
   /** In a bulk load, eight bases of a size make one of the next. */
   private static final double LEAST_RATIO = 1 / 7.0;
+
+  /** However fast listings arrive, a base is folded once a third of its slots are dead. */
+  private static final double LEAST_RATIO_TO_DEAD = 2;
+
+  /** A load that nobody searches lets this many small bases gather, unless they fill one. */
+  private static final int MOST_GATHERED = 32;
 
   /** Up to this many slots filled or killed a second are calm. */
   private static final double CALM_RATE = 100;
@@ -50,11 +66,15 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
   /** This keeps the places within a section to an int. */
   private static final long MOST_BYTES = 1L << 30;
 
+  private static final Comparator<LiveSegment> SMALLEST_FIRST =
+      Comparator.comparingInt(LiveSegment::liveCount);
+
   /** Each server's differs by up to a quarter, so that servers loaded together fold apart. */
   public static FoldPolicy of(boolean served, int server) {
     FoldPolicy usual = served ? SERVED : STANDBY;
     double spread = 0.75 + 0.5 * (server * 0.618034 % 1);
-    return new FoldPolicy((int) (usual.deltaListings * spread), usual.calmRatio * spread);
+    return new FoldPolicy(
+        (int) (usual.deltaListings * spread), usual.calmRatio * spread, usual.layout);
   }
 
   double ratio(double changesPerSecond) {
@@ -94,36 +114,65 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
    */
   static List<LiveSegment> choose(
       List<LiveSegment> deltas, List<LiveSegment> bases, double ratio, int mostListings) {
-    List<LiveSegment> rising = new ArrayList<>(bases);
-    rising.sort(Comparator.comparingInt(LiveSegment::liveCount));
+    List<LiveSegment> all = fitting(deltas, bases, mostListings);
+    int chosen = deltas.size();
+    long listings = deltas.stream().mapToInt(LiveSegment::liveCount).sum();
+    for (int i = chosen; i < all.size(); i++) {
+      LiveSegment base = all.get(i);
+      chosen = base.liveCount() <= ratio * Math.max(listings, dead(base)) ? i + 1 : chosen;
+      listings += base.liveCount();
+    }
+    return chosen > 0 ? all.subList(0, chosen) : wasteful(bases, ratio, mostListings);
+  }
+
+  /**
+   * The same while listings pour in and nobody searches. Segments then cost nothing, so each
+   * listing is folded twice: with its delta, and once enough have gathered for a full base.
+   */
+  static List<LiveSegment> chooseInLoad(
+      List<LiveSegment> deltas, List<LiveSegment> bases, int mostListings) {
+    if (!deltas.isEmpty()) {
+      return deltas;
+    }
+    List<LiveSegment> small =
+        bases.stream().filter(base -> base.liveCount() <= Segment.MAX_SLOTS / 4).toList();
+    List<LiveSegment> all = fitting(List.of(), small, mostListings);
+    // Bases that are full with fewer than these would be folded again and again.
+    boolean full = all.size() < small.size() && all.size() >= 4;
+    return full || all.size() >= MOST_GATHERED ? all : wasteful(bases, LEAST_RATIO, mostListings);
+  }
+
+  /** The deltas, and then as many of the smallest bases as one fold can take. */
+  private static List<LiveSegment> fitting(
+      List<LiveSegment> deltas, List<LiveSegment> bases, int mostListings) {
     List<LiveSegment> all = new ArrayList<>(deltas);
-    int chosen = all.size();
     long listings = deltas.stream().mapToInt(LiveSegment::liveCount).sum();
     long heap = deltas.stream().mapToLong(FoldPolicy::heapToFold).sum();
     long bytes = 0;
-    for (LiveSegment base : rising) {
-      int dead = base.segment().size() - base.liveCount();
+    for (LiveSegment base : bases.stream().sorted(SMALLEST_FIRST).toList()) {
+      listings += base.liveCount();
       heap += heapToFold(base);
       bytes += base.segment().bytes();
-      if (listings + base.liveCount() > mostListings
-          || heap > MOST_HEAP_BYTES
-          || bytes > MOST_BYTES) {
+      if (listings > mostListings || heap > MOST_HEAP_BYTES || bytes > MOST_BYTES) {
         break;
       }
       all.add(base);
-      chosen = base.liveCount() <= ratio * Math.max(listings, dead) ? all.size() : chosen;
-      listings += base.liveCount();
     }
-    return chosen > 0 ? all.subList(0, chosen) : wasteful(rising, ratio, mostListings);
+    return all;
   }
 
   /** A base that is too large to fold with others is folded alone, to drop its dead slots. */
   private static List<LiveSegment> wasteful(List<LiveSegment> bases, double ratio, int most) {
     return bases.stream()
+        .sorted(SMALLEST_FIRST)
         .filter(base -> base.liveCount() <= most)
-        .filter(base -> base.liveCount() <= ratio * (base.segment().size() - base.liveCount()))
+        .filter(base -> base.liveCount() <= Math.max(ratio, LEAST_RATIO_TO_DEAD) * dead(base))
         .limit(1)
         .toList();
+  }
+
+  private static int dead(LiveSegment live) {
+    return live.segment().size() - live.liveCount();
   }
 
   /** Segments share most of their terms, so for several this is far more than it comes to. */

@@ -127,7 +127,7 @@ public final class Shelf implements AutoCloseable {
     room = shared.new Part();
     this.policy = policy;
     this.wake = wake;
-    folder = new BaseFolder(path);
+    folder = new BaseFolder(path, policy.layout());
     folder.openAll().forEach(base -> sealed.add(new Held(LiveSegment.of(base))));
     sortSealed();
     openSinceNanos = nowNanos;
@@ -255,9 +255,7 @@ public final class Shelf implements AutoCloseable {
   public boolean maintain(long nowNanos) throws IOException {
     maintainedNanos = nowNanos;
     rate.update(nowNanos);
-    deferring =
-        (!searched && rate.perSecond() >= LOADING_RATE)
-            || (deferring && !delta.invertSome(INVERTED_AT_ONCE));
+    deferring = isLoading() || (deferring && !delta.invertSome(INVERTED_AT_ONCE));
     List<FoldJob> done = folds.stream().filter(FoldJob::isDone).toList();
     for (FoldJob fold : done) {
       finish(fold);
@@ -269,7 +267,7 @@ public final class Shelf implements AutoCloseable {
     if (absorbSome()) {
       return true; // No fold may take what is left of that base.
     }
-    if (rate.perSecond() < POURING_RATE) {
+    if (rate.perSecond() < POURING_RATE && !isLoading()) {
       if (nowNanos - openSinceNanos >= LEAST_DELTA_NANOS && sealedDeltas().isEmpty() && isDue()) {
         seal(false, nowNanos);
       } else if (!deferring) {
@@ -277,6 +275,10 @@ public final class Shelf implements AutoCloseable {
       }
     }
     return startFolds() || !done.isEmpty();
+  }
+
+  private boolean isLoading() {
+    return !searched && rate.perSecond() >= LOADING_RATE;
   }
 
   /** Moves some of a small base's listings to the delta, if that is due, and says if it did. */
@@ -370,9 +372,11 @@ public final class Shelf implements AutoCloseable {
       double ratio = policy.ratio(rate.perSecond());
       int most = folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SMALL_FOLD;
       List<LiveSegment> first = deltas.stream().limit(MOST_SEALED).toList();
-      boolean started =
-          startIfRoom(FoldPolicy.choose(first, bases, ratio, most), urgent)
-              || startIfRoom(first, urgent);
+      List<LiveSegment> chosen =
+          isLoading()
+              ? FoldPolicy.chooseInLoad(first, bases, most)
+              : FoldPolicy.choose(first, bases, ratio, most);
+      boolean started = startIfRoom(chosen, urgent) || startIfRoom(first, urgent);
       lacksRoom = !started && !deltas.isEmpty();
     }
     return deltas.size() + bases.size() < idle.size();

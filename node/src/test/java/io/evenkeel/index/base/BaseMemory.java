@@ -2,8 +2,11 @@ package io.evenkeel.index.base;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
 /** Lets a test play faulty or scarce memory. */
@@ -22,12 +25,22 @@ public final class BaseMemory {
    */
   public static void starve(Base base) {
     BaseFile file = base.file();
+    unpack(file.path());
     var none = new CopyRoom(() -> -1, 0, true);
     CopyRoom.ofProcess.remove(file);
     none.add(file);
     CompletableFuture.runAsync(none::shrink, BaseFile.CLOSER).join();
     if (file.isCopied()) {
       throw new IllegalStateException(base.path() + " is still a copy");
+    }
+  }
+
+  /** Gives a base's file its plain form. */
+  public static void unpack(Path file) {
+    try {
+      Packing.unpack(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

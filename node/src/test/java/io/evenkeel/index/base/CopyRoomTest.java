@@ -26,11 +26,10 @@ class CopyRoomTest {
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
     Path path = folder.resolve("base");
-    try (var out = new FileWriter(path, new Cancellation())) {
+    try (var out = new FileWriter(path, room, new Cancellation())) {
       out.section(MemorySegment.ofArray(new SplittableRandom(1).longs(700_000).toArray()));
-      out.finish(new byte[1]);
+      file = out.finish(new byte[1]);
     }
-    file = BaseFile.open(path, room, new Cancellation());
   }
 
   @AfterEach

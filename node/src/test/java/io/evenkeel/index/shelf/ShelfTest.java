@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.BaseMemory;
+import io.evenkeel.index.base.Layout;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
@@ -53,7 +54,7 @@ class ShelfTest {
   /** Its base grows to 1,500 listings, 3,000, 4,500 and 6,750, and then by half each time. */
   @BeforeEach
   void open() throws IOException {
-    open(new FoldPolicy(1500, 2));
+    open(new FoldPolicy(1500, 2, Layout.QUICK));
   }
 
   private void open(FoldPolicy policy) throws IOException {
@@ -141,7 +142,7 @@ class ShelfTest {
   /** Afterwards, a delta of 50 listings begins to absorb a small base. */
   private void restart() throws IOException {
     close();
-    open(new FoldPolicy(100, 2));
+    open(new FoldPolicy(100, 2, Layout.QUICK));
   }
 
   @Test
@@ -166,7 +167,7 @@ class ShelfTest {
     Process child =
         Tmpfs.run(
             folder,
-            "size=20m",
+            "size=10m",
             NoRoom.class,
             List.of("--add-modules=jdk.incubator.vector"),
             folder.toString());

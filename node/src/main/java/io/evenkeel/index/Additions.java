@@ -1,0 +1,67 @@
+package io.evenkeel.index;
+
+import io.evenkeel.runtime.Parallel;
+import io.evenkeel.store.Listing;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Listings on their way into an index. They wait for a few milliseconds' worth of others, and then
+ * each shelf takes its own on a core of its own. Whoever is about to read the index, or to remove
+ * from it, must {@link #flush} first. Confined to the indexer's thread.
+ */
+final class Additions {
+  private static final int MOST_LISTINGS = 256;
+  private static final int MOST_BYTES = 1 << 20;
+
+  private record Addition(int range, Listing listing, long firstSeqNo, byte[] shipped) {}
+
+  private final LocalIndex index;
+  private final Analysis analysis;
+  private final Map<Integer, List<Addition>> byShelf = new TreeMap<>();
+  private int listings;
+  private long bytes;
+
+  Additions(LocalIndex index, Analysis analysis) {
+    this.index = index;
+    this.analysis = analysis;
+  }
+
+  /** Takes what {@link Intake#add} does. A listing that could be unreadable is added at once. */
+  void add(int range, Listing listing, long firstSeqNo, byte[] shipped)
+      throws IOException, Analysis.Unreadable {
+    if (analysis.mayRefuse()) {
+      Intake.add(index, analysis, range, listing, firstSeqNo, shipped);
+      return;
+    }
+    byShelf
+        .computeIfAbsent(index.shelfOf(listing), _ -> new ArrayList<>())
+        .add(new Addition(range, listing, firstSeqNo, shipped));
+    bytes += listing.bytes();
+    if (++listings >= MOST_LISTINGS || bytes >= MOST_BYTES) {
+      flush();
+    }
+  }
+
+  void flush() throws IOException {
+    if (listings > 0) {
+      Parallel.forEach(byShelf.values(), this::addAll);
+      byShelf.clear();
+      listings = 0;
+      bytes = 0;
+    }
+  }
+
+  private void addAll(List<Addition> ofOneShelf) throws IOException {
+    try {
+      for (Addition each : ofOneShelf) {
+        Intake.add(index, analysis, each.range, each.listing, each.firstSeqNo, each.shipped);
+      }
+    } catch (Analysis.Unreadable e) {
+      throw new IllegalStateException("an edition that was searched is being built again", e);
+    }
+  }
+}

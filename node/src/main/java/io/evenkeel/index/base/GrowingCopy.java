@@ -1,0 +1,56 @@
+package io.evenkeel.index.base;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+
+/**
+ * The memory of a base, while it is filled from start to end by a fold or from a file. Confined to
+ * one thread.
+ */
+final class GrowingCopy implements AutoCloseable {
+  /** Addresses cost nothing, and no base comes near this. */
+  private static final long MOST_BYTES = 16L << 30;
+
+  private final CopyRoom room;
+  private final long expectedBytes;
+  private MemorySegment spare;
+  private long bytes;
+
+  /** {@code expectedBytes} is its final length if that is known, and otherwise 0. */
+  GrowingCopy(CopyRoom room, long expectedBytes) throws IOException {
+    this.room = room;
+    this.expectedBytes = expectedBytes;
+    spare = Pages.reserve(MOST_BYTES);
+  }
+
+  /**
+   * Appends a block, unless there is no room, which other processes may also take meanwhile. Only
+   * the last may be short.
+   */
+  boolean add(ByteBuffer block) throws IOException {
+    long length = block.limit();
+    if (!room.has(Math.max(expectedBytes, bytes + length), bytes)) {
+      return false;
+    }
+    MemorySegment part = spare.asSlice(bytes, length);
+    Pages.commit(part);
+    part.copyFrom(MemorySegment.ofBuffer(block.rewind()));
+    bytes += length;
+    return true;
+  }
+
+  /** Hands its memory to the caller, who must {@linkplain Pages#free free} it. */
+  MemorySegment take() {
+    MemorySegment whole = Pages.trim(spare, bytes);
+    spare = MemorySegment.NULL;
+    return whole;
+  }
+
+  @Override
+  public void close() {
+    if (spare.byteSize() > 0) {
+      Pages.free(spare);
+    }
+  }
+}
