@@ -7,7 +7,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
 
@@ -33,7 +32,7 @@ public final class Parallel {
    */
   public static <T> void forEach(Collection<T> items, IOConsumer<T> action) throws IOException {
     Queue<T> left = new ConcurrentLinkedQueue<>(items);
-    var failure = new AtomicReference<Throwable>();
+    Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
     Runnable work =
         () -> {
           try {
@@ -42,7 +41,7 @@ public final class Parallel {
             }
           } catch (Throwable e) {
             left.clear();
-            failure.compareAndSet(null, e);
+            failures.add(e);
           }
         };
     var ended = new Semaphore(0);
@@ -57,8 +56,8 @@ public final class Parallel {
     }
     work.run();
     ended.acquireUninterruptibly(helpers);
-    if (failure.get() != null) {
-      throw IOUtils.rethrowAlways(failure.get());
+    if (!failures.isEmpty()) {
+      throw IOUtils.rethrowAlways(failures.element());
     }
   }
 }
