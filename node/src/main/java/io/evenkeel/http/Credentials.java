@@ -2,8 +2,10 @@ package io.evenkeel.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.DurableFiles;
+import io.evenkeel.runtime.Reloaded;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The file keeps the SHA-256 of {@code user:password}. A fast hash is enough because passwords
  * are 192 random bits, never chosen by people.
+ *
+ * <p>Users with a {@link Scope} have a file of their own beside it. A release that knows no scopes
+ * never reads that, so it can neither admit them nor drop their scopes.
  */
 public final class Credentials {
   private static final int FORMAT = 1;
@@ -33,18 +39,22 @@ public final class Credentials {
   private static final String SCHEME = "Basic ";
 
   /** A user name and its password in the clear, which no node has. */
-  public record Login(String user, String password, Role role) {
-    public static Login random(String user, Role role) {
+  public record Login(String user, String password, Role role, @Nullable Scope scope) {
+    public static Login random(String user, Role role, @Nullable Scope scope) {
       byte[] secret = new byte[PASSWORD_BYTES];
       new SecureRandom().nextBytes(secret);
-      return new Login(user, HexFormat.of().formatHex(secret), role);
+      return new Login(user, HexFormat.of().formatHex(secret), role, scope);
     }
   }
 
   /** A user with two passwords is listed twice, the newer last. */
-  private record User(String name, Role role, String sha256) {
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private record User(String name, Role role, String sha256, @Nullable Scope scope) {
     User {
       Stream.of(name, role, sha256).forEach(Objects::requireNonNull);
+      if (scope != null && (role == Role.ADMIN || !name.equals(scope.user()))) {
+        throw new IllegalArgumentException(name + " is an admin, or has another user's scope");
+      }
     }
   }
 
@@ -62,7 +72,7 @@ public final class Credentials {
   public static List<Login> create(Path file) throws IOException {
     var users = new Credentials(List.of());
     List<Login> logins =
-        Stream.of(Role.values()).map(role -> Login.random(role.label(), role)).toList();
+        Stream.of(Role.values()).map(role -> Login.random(role.label(), role, null)).toList();
     for (Login login : logins) {
       users = users.with(login);
     }
@@ -77,6 +87,14 @@ public final class Credentials {
     return roles;
   }
 
+  public @Nullable Scope scopeOf(String name) {
+    return users.stream()
+        .filter(user -> user.name.equals(name))
+        .flatMap(user -> Stream.ofNullable(user.scope))
+        .findFirst()
+        .orElse(null);
+  }
+
   public long passwords(String name) {
     return users.stream().filter(user -> user.name.equals(name)).count();
   }
@@ -85,7 +103,10 @@ public final class Credentials {
   public Credentials with(Login login) {
     var added =
         new User(
-            login.user, login.role, sha256((login.user + ":" + login.password).getBytes(UTF_8)));
+            login.user,
+            login.role,
+            sha256((login.user + ":" + login.password).getBytes(UTF_8)),
+            login.scope);
     return new Credentials(Stream.concat(users.stream(), Stream.of(added)).toList());
   }
 
@@ -98,12 +119,25 @@ public final class Credentials {
     return new Credentials(Stream.concat(without(name).users.stream(), newest).toList());
   }
 
-  /** Replaces the file in one step. */
+  /** Replaces the file, and that of the scoped users, each in one step. */
   public void write(Path file) throws IOException {
     write(file, /* replace= */ true);
   }
 
   private void write(Path file, boolean replace) throws IOException {
+    write(file, users.stream().filter(user -> user.scope == null).toList(), replace);
+    List<User> scoped = users.stream().filter(user -> user.scope != null).toList();
+    if (!scoped.isEmpty() || Files.exists(scopedBeside(file))) {
+      write(scopedBeside(file), scoped, /* replace= */ true);
+    }
+  }
+
+  /** The file of the users who have a scope, which need not exist. */
+  public static Path scopedBeside(Path file) {
+    return file.resolveSibling("scoped-" + file.getFileName());
+  }
+
+  private static void write(Path file, List<User> users, boolean replace) throws IOException {
     byte[] json =
         Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(new UserFile(FORMAT, users));
     DurableFiles.write(
@@ -114,21 +148,32 @@ public final class Credentials {
   }
 
   public static Credentials read(Path file) throws IOException {
-    try (InputStream content = Files.newInputStream(file)) {
-      return parse(file, content);
-    }
+    return parse(file, Reloaded.Contents.of(List.of(file), List.of(scopedBeside(file))));
   }
 
-  static Credentials parse(Path file, InputStream content) throws IOException {
+  static Credentials parse(Path file, Reloaded.Contents contents) throws IOException {
+    var users = new ArrayList<>(parse(file, contents.open(file)));
+    Path beside = scopedBeside(file);
+    for (User user :
+        contents.has(beside) ? parse(beside, contents.open(beside)) : List.<User>of()) {
+      if (user.scope == null) {
+        throw new IOException(beside + " gives no scope to " + user.name);
+      }
+      users.add(user);
+    }
+    return new Credentials(List.copyOf(users));
+  }
+
+  private static List<User> parse(Path file, InputStream content) throws IOException {
     JsonNode json = Json.MAPPER.readTree(content);
     if (json.path("format").asInt() != FORMAT) {
       throw new IOException(file + " is not a credentials file of format " + FORMAT);
     }
-    return new Credentials(Json.MAPPER.treeToValue(json, UserFile.class).users());
+    return Json.MAPPER.treeToValue(json, UserFile.class).users();
   }
 
-  /** The role that an {@code Authorization} header proves, or null if it proves none. */
-  @Nullable Role roleOf(String authorization) {
+  /** Whom an {@code Authorization} header proves, or null if it proves none. */
+  @Nullable Caller callerOf(String authorization) {
     if (!authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       return null;
     }
@@ -142,7 +187,7 @@ public final class Credentials {
     }
     for (User user : users) {
       if (MessageDigest.isEqual(offered, user.sha256().getBytes(UTF_8))) {
-        return user.role();
+        return new Caller(user.name, user.role, user.scope);
       }
     }
     return null;

@@ -20,27 +20,34 @@ final class Gate {
       Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1]|\\[(0:){7}1])(:\\d{1,5})?");
 
   private final @Nullable Supplier<Credentials> credentials;
+  private final String client;
   private @Nullable Credentials admittedBy;
   private @Nullable String admittedHeader;
-  private Role admittedRole = Role.READ;
+  private Caller admitted = Caller.STRANGER;
 
-  Gate(@Nullable Supplier<Credentials> credentials) {
+  Gate(@Nullable Supplier<Credentials> credentials, String client) {
+    this.client = client;
     this.credentials = credentials;
   }
 
-  /** Returns the sender's role, or throws a 401 or 403. */
+  /** The address that the connection comes from. */
+  String client() {
+    return client;
+  }
+
+  /** Returns the sender, or throws a 401 or 403. */
   @SuppressWarnings("ReferenceEquality") // Each reading of the file is a new object.
-  Role admit(HttpHeaders headers) {
+  Caller admit(HttpHeaders headers) {
     String host = headers.get(HttpHeaderNames.HOST, "localhost");
     refuseOtherOrigins(headers.get(HttpHeaderNames.ORIGIN), host);
     String proof = credentials == null ? host : headers.get(HttpHeaderNames.AUTHORIZATION, "");
     Credentials users = credentials == null ? null : credentials.get();
     if (!proof.equals(admittedHeader) || users != admittedBy) {
-      admittedRole = users == null ? loopbackRole(proof) : provenRole(users, proof);
+      admitted = users == null ? onLoopback(proof) : proven(users, proof);
       admittedBy = users;
       admittedHeader = proof;
     }
-    return admittedRole;
+    return admitted;
   }
 
   /** Whether any request so far came from someone who is let in. */
@@ -55,25 +62,25 @@ final class Gate {
     }
   }
 
-  private static Role loopbackRole(String host) {
+  private static Caller onLoopback(String host) {
     if (!LOOPBACK_HOST.matcher(host).matches()) {
       throw forbidden(
           "a router without credentials answers only to localhost or a loopback address, not to host ["
               + host
               + "]");
     }
-    return Role.ADMIN;
+    return Caller.LOCAL;
   }
 
-  private static Role provenRole(Credentials credentials, String authorization) {
-    Role role = credentials.roleOf(authorization);
-    if (role == null) {
+  private static Caller proven(Credentials credentials, String authorization) {
+    Caller caller = credentials.callerOf(authorization);
+    if (caller == null) {
       throw new ApiException(
           401,
           "security_exception",
           authorization.isEmpty() ? "missing credentials" : "wrong user name or password");
     }
-    return role;
+    return caller;
   }
 
   /** Throws a 403 unless the role includes the one that is needed. */

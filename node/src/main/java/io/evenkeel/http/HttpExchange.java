@@ -56,8 +56,7 @@ final class HttpExchange {
     }
   }
 
-  private record Accepted(
-      Route route, Role role, Params params, BodyCollector body, RenderBudget allowance) {}
+  private record Accepted(Route route, Params params, BodyCollector body, RenderBudget allowance) {}
 
   private final long startNanos = System.nanoTime();
   private final HttpLimits limits;
@@ -65,6 +64,10 @@ final class HttpExchange {
   private final ByteBufAllocator allocator;
   private final boolean wantsBody;
   private final boolean oldProtocol;
+  private final HttpMethod method;
+  private final String uri;
+  private Caller caller = Caller.STRANGER;
+  private String client = "";
   private Arrived arrived;
   private Phase phase = Phase.READING;
   private boolean keepAlive;
@@ -78,6 +81,8 @@ final class HttpExchange {
     this.limits = limits;
     this.allocator = allocator;
     claim = limits.memory().new Claim();
+    method = head.method();
+    uri = head.uri();
     wantsBody = !head.method().equals(HttpMethod.HEAD);
     oldProtocol = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
     keepAlive = HttpUtil.isKeepAlive(head);
@@ -86,12 +91,12 @@ final class HttpExchange {
   /** Checks everything that the headers decide, before any of the body is kept. */
   void admit(HttpRequest head, Gate gate, RouteTable routes, Departure departure) {
     try {
-      Role role = Role.READ;
+      client = gate.client();
       if (!routes.isProbe(head.uri())) {
-        role = gate.admit(head.headers());
+        caller = gate.admit(head.headers());
         departure.admit();
       }
-      accepted = accept(head, role, routes);
+      accepted = accept(head, routes);
     } catch (ApiException e) {
       refuse(e);
     } catch (IllegalArgumentException e) {
@@ -99,7 +104,7 @@ final class HttpExchange {
     }
   }
 
-  private Accepted accept(HttpRequest head, Role role, RouteTable routes) {
+  private Accepted accept(HttpRequest head, RouteTable routes) {
     QueryStringDecoder url = UrlParser.parse(head.uri());
     Map<String, String> values = new SmallMap<>();
     url.parameters().forEach((name, given) -> values.put(name, given.getLast()));
@@ -108,7 +113,7 @@ final class HttpExchange {
     RouteTable.Match match = routes.find(head.method().name(), url.rawPath());
     Route route = match.route();
     routeName = route.name();
-    Gate.require(role, route.role(), route.name());
+    route.admit(caller);
     route.refuseUnknown(url.rawPath(), values.keySet());
     values.putAll(match.placeholders());
     if (!route.isProbe()) {
@@ -116,7 +121,6 @@ final class HttpExchange {
     }
     return new Accepted(
         route,
-        role,
         params,
         new BodyCollector(head, route, claim),
         new RenderBudget(claim, limits.rendering(), route.role() == Role.READ && !route.isProbe()));
@@ -146,7 +150,18 @@ final class HttpExchange {
   void refuse(ApiException error) {
     if (phase == Phase.READING) {
       claim.release();
+      auditIfRefusal(error);
       answer(renderer.render(error));
+    }
+  }
+
+  private Audit audit() {
+    return new Audit(caller.user(), client, method.name(), uri);
+  }
+
+  private void auditIfRefusal(Throwable failure) {
+    if (Futures.cause(failure) instanceof ApiException error && Audit.isRefusal(error)) {
+      audit().refused(error);
     }
   }
 
@@ -154,7 +169,9 @@ final class HttpExchange {
   void run(Threads threads, Permit permit, Consumer<Reply> done) {
     phase = Phase.RUNNING;
     Accepted request = Objects.requireNonNull(accepted);
-    Runnable handling = () -> handle(request, threads, permit, done);
+    Consumer<Reply> ending =
+        request.route().isAudited() ? done.andThen(sent -> audit().ended(sent.status())) : done;
+    Runnable handling = () -> handle(request, threads, permit, ending);
     boolean needsWorker =
         request.route().isBlocking()
             || request.body().isCompressed()
@@ -169,6 +186,7 @@ final class HttpExchange {
         .whenComplete(
             (answer, failure) -> {
               if (failure != null) {
+                auditIfRefusal(failure);
                 done.accept(renderer.render(Errors.explain(failure)));
               } else if (renderer.isQuick(answer)) {
                 threads.quick().execute(() -> done.accept(render(request, answer)));
@@ -180,6 +198,10 @@ final class HttpExchange {
 
   private CompletableFuture<RestResponse> callHandler(
       Accepted request, Threads threads, Permit permit) {
+    byte[] body = request.body().take();
+    if (request.route().isAudited()) {
+      audit().began(request.route().auditsBody() ? body : null);
+    }
     if (request.route().isBlocking() && request.route().role() != Role.READ) {
       permit.require();
     }
@@ -190,9 +212,9 @@ final class HttpExchange {
           .handler()
           .handle(
               new RestRequest(
-                  request.role(),
+                  caller,
                   request.params(),
-                  request.body().take(),
+                  body,
                   startNanos,
                   arrived,
                   claim,

@@ -149,7 +149,7 @@ public final class HttpServer implements AutoCloseable {
                       DatedReads.of(channel),
                       table,
                       limits,
-                      new Gate(credentials),
+                      new Gate(credentials, String.valueOf(channel.remoteAddress())),
                       departure,
                       teams.get(ioThreads.placeOf((IoThread) channel.eventLoop())),
                       () -> teams.get(ioThreads.placeFor(seat)));

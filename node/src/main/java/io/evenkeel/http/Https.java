@@ -13,7 +13,11 @@ import java.util.List;
 record Https(HttpSecurity files, Reloaded<SslContext> tls, Reloaded<Credentials> users)
     implements AutoCloseable {
   static Https read(HttpSecurity files) throws IOException {
-    var users = new Reloaded<>(List.of(files.credentials()), contents -> users(files, contents));
+    var users =
+        new Reloaded<>(
+            List.of(files.credentials()),
+            List.of(Credentials.scopedBeside(files.credentials())),
+            contents -> users(files, contents));
     return new Https(
         files,
         new Reloaded<>(
@@ -34,7 +38,7 @@ record Https(HttpSecurity files, Reloaded<SslContext> tls, Reloaded<Credentials>
 
   private static Credentials users(HttpSecurity security, Reloaded.Contents contents)
       throws IOException {
-    return Credentials.parse(security.credentials(), contents.open(security.credentials()));
+    return Credentials.parse(security.credentials(), contents);
   }
 
   private static SslContext load(HttpSecurity security, Reloaded.Contents contents)

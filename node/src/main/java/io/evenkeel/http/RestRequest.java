@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
 /**
  * A request that passed every check of its route.
  *
- * @param role that of its credentials, which may be more than the route needs
+ * @param caller whose role may be more than the route needs
  * @param params the URL's parameters and the path's placeholders
  * @param body whole and decompressed; empty if there was none
  * @param startNanos when its first line was read, on {@link Platform#nanoTime}
@@ -23,7 +23,7 @@ import java.util.concurrent.Executor;
  * @param workers for work that may take long
  */
 public record RestRequest(
-    Role role,
+    Caller caller,
     Params params,
     byte[] body,
     long startNanos,
@@ -34,12 +34,12 @@ public record RestRequest(
     Executor workers) {
   /** Throws a 403 unless its credentials include the role. */
   public void require(Role needed, String what) {
-    Gate.require(role, needed, what);
+    Gate.require(caller.role(), needed, what);
   }
 
   RestRequest within(Permit other) {
     return new RestRequest(
-        role, params, body, startNanos, arrived, memory, permit.and(other), home, workers);
+        caller, params, body, startNanos, arrived, memory, permit.and(other), home, workers);
   }
 
   /** The body as an object, which is empty if there is no body. */

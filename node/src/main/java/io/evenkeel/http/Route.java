@@ -40,6 +40,8 @@ public final class Route {
   private @Nullable String inPlaceOfLongerBody;
   private boolean blocking;
   private boolean probe;
+  private boolean takesScopes;
+  private boolean auditsBody;
 
   private Route(String name, Role role, Handler handler) {
     this.name = name;
@@ -128,6 +130,37 @@ public final class Route {
     return this;
   }
 
+  /** Opens it to users with a {@link Scope}, whose requests go to this handler instead. */
+  public Route scoped(Handler withinScope) {
+    Handler plain = handler;
+    handler = request -> (request.caller().scope() == null ? plain : withinScope).handle(request);
+    takesScopes = true;
+    return this;
+  }
+
+  /** Puts its calls in the audit log, as an admin's are, and with the start of their bodies. */
+  public Route auditedWithBody() {
+    auditsBody = true;
+    return this;
+  }
+
+  boolean isAudited() {
+    return auditsBody || role == Role.ADMIN;
+  }
+
+  boolean auditsBody() {
+    return auditsBody;
+  }
+
+  /** Throws a 403 unless the caller may use it. */
+  void admit(Caller caller) {
+    Gate.require(caller.role(), role, name);
+    Scope scope = caller.scope();
+    if (scope != null && !takesScopes) {
+      throw scope.refusal("has a scope, and so may not use [" + name + "]");
+    }
+  }
+
   boolean isStreamed() {
     return streamed;
   }
@@ -158,7 +191,7 @@ public final class Route {
     return this;
   }
 
-  String name() {
+  public String name() {
     return name;
   }
 
@@ -166,7 +199,7 @@ public final class Route {
     return role;
   }
 
-  Handler handler() {
+  public Handler handler() {
     return handler;
   }
 

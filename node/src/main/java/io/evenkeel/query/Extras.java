@@ -51,4 +51,18 @@ public record Extras(
         Lists.map(
             premises, each -> new Preliminaries.Premise(each.plan().within(filter), each.holds())));
   }
+
+  public Extras withPremises(List<Preliminaries.Premise> others) {
+    return new Extras(
+        schema,
+        topHits,
+        collapse,
+        named,
+        nestedHits,
+        needsPreview,
+        bestScore,
+        suggestions,
+        preliminary,
+        others);
+  }
 }

@@ -164,6 +164,21 @@ public record SearchRequest(
         basis);
   }
 
+  public SearchRequest withExtras(@Nullable Extras other) {
+    return new SearchRequest(
+        plan,
+        from,
+        size,
+        source,
+        shown,
+        sortFields,
+        highlighter,
+        aggregations,
+        timeout,
+        other,
+        basis);
+  }
+
   /** The same search, showing the hits before its page too. */
   public SearchRequest fromTheTop() {
     return new SearchRequest(

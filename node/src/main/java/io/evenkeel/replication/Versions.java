@@ -22,7 +22,8 @@ public final class Versions {
 
   /** Whether the write may follow what is stored, which may be a tombstone or nothing. */
   public static boolean allow(WriteOp op, @Nullable Listing stored) {
-    if (op.kind() == WriteOp.Kind.CREATE && exists(stored)) {
+    if ((op.kind() == WriteOp.Kind.CREATE && exists(stored))
+        || (op.basis() != null && !hasBasis(op, conflict(stored)))) {
       return false;
     }
     return switch (op.condition()) {
@@ -39,6 +40,15 @@ public final class Versions {
               ? stored == null || (stored.deleted() && version > stored.version())
               : canRise(stored);
     };
+  }
+
+  private static boolean hasBasis(WriteOp op, Receipt.Item stored) {
+    return op.basis() == null
+        || op.basis()
+            .equals(
+                stored.fate() == Receipt.Fate.CONFLICT
+                    ? new Condition.IfSeqNo(stored.seqNo(), stored.term())
+                    : WriteOp.NO_LISTING);
   }
 
   private static boolean isAt(Condition.IfSeqNo version, @Nullable Listing stored) {
@@ -140,10 +150,12 @@ public final class Versions {
       case NOT_FOUND -> written(WriteResult.Effect.NOT_FOUND, item, copies);
       case DEFERRED -> passedOver(op, item);
       case CONFLICT, CONFLICT_ABSENT ->
-          new WriteResult.Failed(
-              409,
-              "version_conflict_engine_exception",
-              "[" + op.id() + "]: version conflict, " + explain(op, item));
+          !hasBasis(op, item)
+              ? WriteErrors.OTHER_BASIS
+              : new WriteResult.Failed(
+                  409,
+                  "version_conflict_engine_exception",
+                  "[" + op.id() + "]: version conflict, " + explain(op, item));
     };
   }
 

@@ -20,6 +20,13 @@ public final class WriteErrors {
           "rejected_execution_exception",
           "a later request may have written or deleted its listing; the write was not applied");
 
+  /** It does not say what is stored instead, since that may be another user's. */
+  public static final WriteResult.Failed OTHER_BASIS =
+      new WriteResult.Failed(
+          409,
+          "version_conflict_engine_exception",
+          "version conflict, the document has just been written");
+
   /** It has the status and type of OpenSearch's block at its flood stage. */
   public static final WriteResult.Failed DISK_FULL =
       new WriteResult.Failed(

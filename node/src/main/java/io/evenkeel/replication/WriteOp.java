@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param needsNewestMapping routers always set it. Only a leader whose newest feature level is 15
  *     reads it, and without it would take a write under an outdated mapping
  * @param arrival null if it has no request
+ * @param basis the version that the router judged it by, which must still be the stored one
+ *     whatever its condition says. {@link #NO_LISTING} if there was none, and null if it did not
+ *     look
  */
 public record WriteOp(
     Kind kind,
@@ -28,7 +31,10 @@ public record WriteOp(
     byte[] analysis,
     Condition condition,
     boolean needsNewestMapping,
-    @Nullable Arrival arrival) {
+    @Nullable Arrival arrival,
+    Condition.@Since(WriteOp.BASIS_LEVEL) @Nullable IfSeqNo basis) {
+  public static final int BASIS_LEVEL = 17;
+  public static final Condition.IfSeqNo NO_LISTING = new Condition.IfSeqNo(-1, -1);
 
   /**
    * When a write's request reached its router, by that router's clock.
@@ -102,6 +108,32 @@ public record WriteOp(
     }
   }
 
+  /** One with no basis. */
+  public WriteOp(
+      Kind kind,
+      long indexId,
+      int mappingVersion,
+      String id,
+      byte @Nullable [] source,
+      long[] words,
+      byte[] analysis,
+      Condition condition,
+      boolean needsNewestMapping,
+      @Nullable Arrival arrival) {
+    this(
+        kind,
+        indexId,
+        mappingVersion,
+        id,
+        source,
+        words,
+        analysis,
+        condition,
+        needsNewestMapping,
+        arrival,
+        null);
+  }
+
   /** See {@link Condition#NEVER}. */
   public boolean onlyAsks() {
     return condition.equals(Condition.NEVER)
@@ -130,6 +162,14 @@ public record WriteOp(
   }
 
   public WriteOp arrived(Arrival when) {
+    return with(when, basis);
+  }
+
+  public WriteOp on(Condition.@Nullable IfSeqNo judged) {
+    return with(arrival, judged);
+  }
+
+  private WriteOp with(@Nullable Arrival when, Condition.@Nullable IfSeqNo judged) {
     return new WriteOp(
         kind,
         indexId,
@@ -140,7 +180,8 @@ public record WriteOp(
         analysis,
         condition,
         needsNewestMapping,
-        when);
+        when,
+        judged);
   }
 
   public static WriteOp delete(long indexId, int mappingVersion, String id, Condition condition) {

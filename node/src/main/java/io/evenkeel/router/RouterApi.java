@@ -59,6 +59,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -135,25 +136,33 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
             new SnapshotApi.Host(host.threads, loop, calls, storage, wiring.routers(), agreed),
             indexes,
             refresher);
+    Function<Indexes, List<Route>> ofListings =
+        seen -> {
+          var finder = new Searcher(seen, searchService, coordination, time, null);
+          return Stream.of(
+                  RootEndpoint.routes(cluster, name),
+                  new Admin(seen, coordination, refresher).routes(),
+                  new Inspection(seen).routes(),
+                  new Aliases(seen, coordination).routes(),
+                  new Analyze(seen).routes(),
+                  new WriteEndpoints(seen, documents, refresher, writes).routes(),
+                  new ReadEndpoints(seen, documents, refresher).routes(),
+                  new Export(seen, documents, coordination).routes(),
+                  new SearchEndpoints(finder, log).routes(),
+                  ByQuery.routes(finder, refresher, tasks),
+                  new TaskEndpoints(tasks).routes(),
+                  new Scrolls(finder).routes(),
+                  new Explanations(finder).routes())
+              .flatMap(List::stream)
+              .toList();
+        };
     List<Route> routes =
         Stream.of(
                 Monitoring.probes(ready),
-                RootEndpoint.routes(cluster, name),
-                new Admin(indexes, coordination, refresher).routes(),
+                ScopedRoutes.of(indexes, ofListings),
                 new Redefine(indexes, coordination, tasks, time).routes(),
                 new NoopEndpoints(indexes, coordination, tasks).routes(),
-                new Inspection(indexes).routes(),
-                new Aliases(indexes, coordination).routes(),
-                new Analyze(indexes).routes(),
-                new WriteEndpoints(indexes, documents, refresher, writes).routes(),
-                new ReadEndpoints(indexes, documents, refresher).routes(),
-                new Export(indexes, documents, coordination).routes(),
-                new SearchEndpoints(searcher, log).routes(),
-                ByQuery.routes(searcher, refresher, tasks),
                 snapshots.routes(),
-                new TaskEndpoints(tasks).routes(),
-                new Scrolls(searcher).routes(),
-                new Explanations(searcher).routes(),
                 Pipelines.of(coordination).routes(),
                 indexes.templates().routes(),
                 new ClusterHealth(coordination, indexes).routes(),

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -28,12 +29,23 @@ public final class Reloaded<T> implements Supplier<T>, AutoCloseable {
 
   /** The files' bytes at one look. A reader gets these, since the files may have changed again. */
   public record Contents(Map<Path, ByteBuffer> bytes) {
-    static Contents of(List<Path> files) throws IOException {
+    public static Contents of(List<Path> files, List<Path> optional) throws IOException {
       var bytes = new HashMap<Path, ByteBuffer>();
       for (Path file : files) {
         bytes.put(file, ByteBuffer.wrap(Files.readAllBytes(file)));
       }
+      for (Path file : optional) {
+        try {
+          bytes.put(file, ByteBuffer.wrap(Files.readAllBytes(file)));
+        } catch (NoSuchFileException _) {
+          // Its reader asks whether it is there.
+        }
+      }
       return new Contents(bytes);
+    }
+
+    public boolean has(Path file) {
+      return bytes.containsKey(file);
     }
 
     public InputStream open(Path file) {
@@ -48,6 +60,7 @@ public final class Reloaded<T> implements Supplier<T>, AutoCloseable {
   }
 
   private final List<Path> files;
+  private final List<Path> optional;
   private Contents inUse;
   private String loggedProblem = "";
   private volatile T value;
@@ -55,8 +68,14 @@ public final class Reloaded<T> implements Supplier<T>, AutoCloseable {
 
   /** Reads them for the first time. */
   public Reloaded(List<Path> files, Reader<T> reader) throws IOException {
+    this(files, List.of(), reader);
+  }
+
+  /** The same with more files, which may be missing. */
+  public Reloaded(List<Path> files, List<Path> optional, Reader<T> reader) throws IOException {
     this.files = files;
-    inUse = Contents.of(files);
+    this.optional = optional;
+    inUse = Contents.of(files, optional);
     value = reader.read(inUse);
   }
 
@@ -76,7 +95,7 @@ public final class Reloaded<T> implements Supplier<T>, AutoCloseable {
   /** A failure is tried again, since it can pass, as for a certificate that is not valid yet. */
   private void check(Reader<T> reader, Consumer<T> listener) {
     try {
-      Contents now = Contents.of(files);
+      Contents now = Contents.of(files, optional);
       if (!now.equals(inUse)) {
         value = reader.read(now);
         inUse = now;

@@ -12,6 +12,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.analysis.AnalysisVersion;
 import io.evenkeel.schema.analysis.Analyzers;
 import io.evenkeel.schema.analysis.Budget;
+import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
@@ -96,12 +97,51 @@ public final class Schema {
 
   private volatile @Nullable ObjectNode aliasesTree;
 
+  /** This one, unless it was made by {@link #without}. */
+  private final Schema whole;
+
+  private Schema(Schema whole, Predicate<String> hidden, Predicate<String> aliases) {
+    this.whole = whole;
+    definition = whole.definition;
+    analyzers = whole.analyzers;
+    root = whole.root;
+    hasCompletions = whole.hasCompletions;
+    mostNestedObjects = whole.mostNestedObjects;
+    resultWindow = whole.resultWindow;
+    edition = whole.edition;
+    searchedSince = whole.searchedSince;
+    next = whole.next;
+    redefinition = whole.redefinition;
+    unreadable = whole.unreadable;
+    flaws = whole.flaws;
+    byPath = new HashMap<>(whole.byPath);
+    byPath.keySet().removeIf(path -> !path.isEmpty() && hidden.test(path));
+    leaves = whole.leaves.stream().filter(leaf -> byPath.containsKey(leaf.path())).toList();
+    ObjectNode kept = StrictJson.newObject();
+    whole
+        .aliasesTree()
+        .propertyStream()
+        .filter(alias -> aliases.test(alias.getKey()))
+        .forEach(alias -> kept.set(alias.getKey(), alias.getValue()));
+    aliasesText = kept.toString();
+  }
+
+  /**
+   * This schema as one who may not know of some fields and aliases sees it. Whatever looks a field
+   * up takes it for unmapped, as it does every field that holds its values. Listings are still
+   * checked and analysed whole.
+   */
+  public Schema without(List<Glob> fields, Predicate<String> keptAliases) {
+    return new Schema(whole, HiddenFields.of(whole, fields), keptAliases);
+  }
+
   Schema(ObjectNode tree) {
     this(tree, null);
   }
 
   private Schema(ObjectNode tree, @Nullable Unreadable unreadable) {
     this.unreadable = unreadable;
+    whole = this;
     definition = tree;
     aliasesText = tree.get("aliases") instanceof ObjectNode all ? all.toString() : "{}";
     if (tree.has("aliases")) {
@@ -412,7 +452,11 @@ public final class Schema {
 
   /** A copy of the mappings, as {@code GET _mapping} shows them. */
   public JsonNode mappings() {
-    return StrictJson.stored(definition.get("mappings").toString());
+    ObjectNode mappings = StrictJson.stored(definition.get("mappings").toString());
+    if (byPath.size() < whole.byPath.size()) {
+      HiddenFields.removeFrom(mappings, "", this::has);
+    }
+    return mappings;
   }
 
   /** A copy of the settings, as {@code GET _settings} shows them under {@code index}. */
@@ -495,7 +539,7 @@ public final class Schema {
 
   /** Checks a listing, and throws a 400 that names the cause if it cannot be indexed. */
   public Checked check(byte[] source) {
-    return new ListingCheck(this, source).run();
+    return new ListingCheck(whole, source).run();
   }
 
   /**
@@ -621,7 +665,7 @@ public final class Schema {
         purpose,
         () -> {
           S sink = sinks.get();
-          new ListingReader(this, version, strict, sink, unknown).read(root, parseSource(source));
+          new ListingReader(whole, version, strict, sink, unknown).read(root, parseSource(source));
           return sink;
         });
   }

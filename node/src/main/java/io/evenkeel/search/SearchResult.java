@@ -55,6 +55,11 @@ public record SearchResult(
         request, merged, other, maxScore, servers, missing, timedOut, slowest, inner);
   }
 
+  public SearchResult withInner(Inner other) {
+    return new SearchResult(
+        request, merged, page, maxScore, servers, missing, timedOut, slowest, other);
+  }
+
   /** The same, also naming the servers that were missing from a search that it was planned by. */
   public SearchResult after(SearchResult preliminary) {
     var all = new TreeSet<>(Comparator.comparingInt(ServerInfo::id));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Futures;
@@ -23,7 +24,11 @@ import java.util.function.Consumer;
 
 /** Stands in for a simulated router's sockets: it hands requests to the real routes. */
 public final class SimHttp {
-  public record Call(String method, String url, String body) {}
+  public record Call(String method, String url, String body, Caller caller) {
+    public Call(String method, String url, String body) {
+      this(method, url, body, Caller.LOCAL);
+    }
+  }
 
   public record Answer(int status, JsonNode json) {}
 
@@ -79,7 +84,7 @@ public final class SimHttp {
     Executor home = route.isBlocking() ? threads::spawn : threads;
     var request =
         new RestRequest(
-            Role.ADMIN,
+            call.caller,
             new Params(values),
             call.body.getBytes(UTF_8),
             threads.nowNanos(),
@@ -106,6 +111,7 @@ public final class SimHttp {
   }
 
   private static CompletableFuture<RestResponse> handle(Route route, RestRequest request) {
+    route.admit(request.caller());
     if (route.isBlocking() && route.role() != Role.READ) {
       request.permit().require();
     }
@@ -118,6 +124,9 @@ public final class SimHttp {
 
   private static Answer render(RestResponse response) {
     var bytes = new ByteArrayOutputStream();
+    if (response instanceof RestResponse.OfBytes other) {
+      return new Answer(other.status(), TextNode.valueOf(new String(other.body(), UTF_8)));
+    }
     try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
       ((RestResponse.OfJson) response).body().writeTo(json);
       json.flush();

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.WriteOp;
 import io.evenkeel.runtime.FeatureLevel;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +19,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A node may hold what it read at one feature level, and pass it on once the level has risen. */
 class AddedComponentsTest {
   private final SplittableRandom random = new SplittableRandom(1);
+
+  /** Of the records that hold a tag, which random bytes never hit. */
+  private static final Map<Class<?>, Object> SAMPLES =
+      Map.of(WriteOp.class, WriteOp.delete(1, 1, "1", Condition.NONE));
 
   /** Every record in the product, be it a message or a part of one, that a later level extends. */
   static Stream<Class<?>> extended() {
@@ -39,16 +46,19 @@ class AddedComponentsTest {
   @MethodSource("extended")
   void whatWasReadAtAnEarlierLevelCanBeSentAtTheNewest(Class<?> type) {
     for (int level = FeatureLevel.FIRST; level < FeatureLevel.NEWEST; level++) {
-      assertPassesOn(Codec.of(type), level);
+      assertPassesOn(type, level);
     }
   }
 
-  private <T> void assertPassesOn(Codec<T> codec, int level) {
+  private <T> void assertPassesOn(Class<T> type, int level) {
+    Codec<T> codec = Codec.of(type);
+    T sample = type.cast(SAMPLES.get(type));
     int read = 0;
     for (int i = 0; i < 2000; i++) {
       T old;
       try {
-        old = codec.read(new ByteReader(smallNumbers()), level);
+        byte[] bytes = i == 0 && sample != null ? encode(codec, sample, level) : smallNumbers();
+        old = codec.read(new ByteReader(bytes), level);
       } catch (MalformedException _) {
         continue;
       }

@@ -36,7 +36,7 @@ class LocalClusterTest {
   void anyAdminWillDoOnceTheFirstIsRemoved() throws IOException {
     var cluster = LocalCluster.create(dir, layout, Placement.TWO_CHOICE, true, Lifetime.BRIEF);
     SettingsFolder settings = cluster.settings();
-    var zoe = Credentials.Login.random("zoe", Role.ADMIN);
+    var zoe = Credentials.Login.random("zoe", Role.ADMIN, null);
     cluster.admin().keep(zoe);
     Credentials.read(settings.users()).with(zoe).without("admin").write(settings.users());
     Files.delete(cluster.admin().credentials("admin"));

@@ -46,7 +46,10 @@ public final class TaskEndpoints {
     params.choice("wait_for_completion", "false"); // The high-level client always sends it.
     String grouping = params.choice("group_by", "nodes", "parents", "none");
     return RestResponse.ok(
-        grouped(selected(tasks.running(), params), grouping, params.flag("detailed", false)));
+        grouped(
+            selected(own(tasks.running(), request), params),
+            grouping,
+            params.flag("detailed", false)));
   }
 
   private RestResponse get(RestRequest request) {
@@ -55,7 +58,7 @@ public final class TaskEndpoints {
     boolean waits = params.flag("wait_for_completion", false);
     Duration wait = params.duration("timeout", DEFAULT_WAIT);
     Entry task =
-        tasks.find(id, waits ? wait : Duration.ZERO).stream()
+        find(id, waits ? wait : Duration.ZERO, request).stream()
             .findFirst()
             .orElseThrow(
                 () ->
@@ -80,13 +83,13 @@ public final class TaskEndpoints {
     Params params = request.params();
     boolean waits = params.flag("wait_for_completion", false);
     List<Entry> found =
-        params.has("task") ? tasks.find(id(params), Duration.ZERO) : tasks.running();
+        own(params.has("task") ? tasks.find(id(params), Duration.ZERO) : tasks.running(), request);
     if (params.has("task")) {
       found.forEach(task -> request.require(roleOf(task), task.state().label().action()));
     }
     List<String> ids =
         selected(found, params).stream()
-            .filter(task -> request.role().includes(roleOf(task)))
+            .filter(task -> request.caller().role().includes(roleOf(task)))
             .map(task -> task.state().label().id())
             .toList();
 
@@ -107,6 +110,20 @@ public final class TaskEndpoints {
           .set("caused_by", Errors.cause(ApiException.notFound("task [" + id + "] is not found")));
     }
     return RestResponse.ok(body);
+  }
+
+  /** A scoped user does not wait for another's task, since that would show it to be running. */
+  private List<Entry> find(String id, Duration wait, RestRequest request) {
+    return request.caller().scope() != null && own(tasks.find(id, Duration.ZERO), request).isEmpty()
+        ? List.of()
+        : own(tasks.find(id, wait), request);
+  }
+
+  private static List<Entry> own(List<Entry> all, RestRequest request) {
+    String mark = request.caller().taskMark();
+    return all.stream()
+        .filter(task -> task.state().label().description().startsWith(mark))
+        .toList();
   }
 
   /** The role that it takes to start the task, and so to cancel it. */

@@ -11,6 +11,7 @@ import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.RawJson;
 import io.evenkeel.rest.document.ExportPager.Cursor;
+import io.evenkeel.rest.index.Fence;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
@@ -54,6 +55,10 @@ public final class Export {
   private RestResponse page(RestRequest request) {
     Params params = request.params();
     OpenIndex index = indexOf(params);
+    Fence fence = index.fence();
+    if (fence != null && fence.hasFilter()) { // Its cursors and tombstones are of all listings.
+      throw fence.scope().refusal("has a filter, and so may not export. Use a scroll");
+    }
     boolean deleted = params.choice("deleted", "false", "true").equals("true");
     Ranges ranges = coordination.map().ranges();
     if (ranges.count() == 0) {
@@ -76,7 +81,7 @@ public final class Export {
         json -> {
           json.writeArrayFieldStart("listings");
           for (Listing listing : page.listings()) {
-            write(json, listing);
+            write(json, fence == null ? listing : fence.withoutHidden(listing));
           }
           json.writeEndArray();
           json.writeStringField("next", next == null ? null : prefix + format(next));

@@ -1,5 +1,6 @@
 package io.evenkeel.rest.document;
 
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Condition.NoIndex;
 import io.evenkeel.replication.DocumentClient;
@@ -10,7 +11,6 @@ import io.evenkeel.rest.index.IndexNames;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Meanings;
 import io.evenkeel.rest.index.Meanings.Former;
-import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import java.util.HashSet;
@@ -92,14 +92,14 @@ final class FormerIndexes {
       tellNoIndex(new NoIndex(name, false), jobs);
       return true;
     }
-    OpenIndex index = indexes.catalog().index(former.indexId());
-    int mappingVersion = index == null ? 0 : index.info().mappingVersion();
+    IndexInfo index = indexes.inMap(former.indexId());
+    int mappingVersion = index == null ? 0 : index.mappingVersion();
     Condition condition = former.wiped() ? Condition.NEVER : Condition.MOVED;
     List<PendingAction> open = jobs.stream().filter(PendingAction::isOpen).toList();
     List<WriteResult> answers =
         send(open, id -> WriteOp.delete(former.indexId(), mappingVersion, id, condition));
     if (index != null
-        && !indexes.isCurrent(index)
+        && !index.equals(indexes.inMap(index.id()))
         && answers.stream().anyMatch(FormerIndexes::isIndexChange)) {
       return false;
     }

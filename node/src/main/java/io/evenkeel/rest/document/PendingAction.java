@@ -10,12 +10,15 @@ import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
+import io.evenkeel.rest.index.Fence;
+import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
@@ -35,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class PendingAction {
   private static final String NOOP = "noop";
 
+  /** So often a scoped user's write is judged again, when others to its id keep coming between. */
+  private static final int MOST_NEW_BASES = 200;
+
   private final @Nullable SourceFilter shownByDefault;
   private Action action;
   private @Nullable SourceFilter shown;
@@ -49,6 +55,10 @@ final class PendingAction {
   /** The listing that an update was last based on. */
   private byte @Nullable [] base;
 
+  /** Null unless the user is scoped, and the stored listing has been read. */
+  private @Nullable FencedWrite fenced;
+
+  private int newBases;
   private boolean refusedByMapping;
   private boolean confirmsNoop;
   private boolean settled;
@@ -162,6 +172,24 @@ final class PendingAction {
     judgedVersion = version;
   }
 
+  /** Whether it is judged by the stored listing, which must then be given to {@link #baseOn}. */
+  boolean readsFirst() {
+    return isUpdate() || index().fence() != null;
+  }
+
+  /** Takes the listing as it has been read from that index. */
+  void baseOn(ReadResult stored, OpenIndex from, Indexes indexes) {
+    Fence fence = from.fence();
+    if (fence != null && !indexes.groupsCheckBases()) {
+      throw ApiException.blocked(
+          "a user with a filter or hidden fields can write only once every node is upgraded");
+    }
+    fenced = fence == null ? null : FencedWrite.over(stored, fence, action.id());
+    if (isUpdate()) {
+      baseOn(fenced == null ? stored : fenced.shown(), indexes.groupsConfirmNoops());
+    }
+  }
+
   /**
    * Turns an update into a write that holds only if the listing is still as it was read.
    *
@@ -223,13 +251,23 @@ final class PendingAction {
 
   /** Checks the listing against the mapping. It may be written once it has no new fields. */
   void check(OpenIndex index) {
+    if (fenced == null && index.fence() != null) {
+      throw ApiException.overloaded("the listing was not written: its alias has just changed");
+    }
+    Condition.IfSeqNo basis = fenced == null ? null : fenced.basis();
     if (source == null) {
-      checked = WriteOp.delete(index.id(), index.info().mappingVersion(), action.id(), condition);
+      checked =
+          WriteOp.delete(index.id(), index.info().mappingVersion(), action.id(), condition)
+              .on(basis);
       return;
     }
+    byte[] whole = fenced == null ? source : fenced.whole(source);
     Schema.Checked result;
     try {
-      result = action.lenient() ? asRebuilt(index.schema(), source) : index.schema().check(source);
+      result =
+          fenced != null
+              ? fenced.check(index.schema(), source, whole)
+              : action.lenient() ? asRebuilt(index.schema(), source) : index.schema().check(source);
     } catch (ApiException refusal) {
       refusedByMapping = true;
       throw refusal;
@@ -241,12 +279,13 @@ final class PendingAction {
             index.id(),
             index.info().mappingVersion(),
             action.id(),
-            source,
+            whole,
             result.words(),
             result.analysis(),
             condition,
             true,
-            null);
+            null,
+            basis);
   }
 
   /** How far the hashes of its words outweigh what its size has been charged for. */
@@ -276,6 +315,12 @@ final class PendingAction {
       outcome = noop(stored.version(), stored.seqNo(), stored.term());
     } else if (result instanceof WriteResult.PartlySuperseded(Fields more)) {
       superseded = superseded == null ? more : Fields.union(List.of(superseded, more));
+    } else if (!isUpdate() && result.equals(WriteErrors.OTHER_BASIS)) {
+      if (++newBases > MOST_NEW_BASES) {
+        fail(
+            ApiException.overloaded(
+                "the listing was not written: another write came before each try"));
+      }
     } else if (isUpdate()
         && (unchanged || lostRaces < action.retries())
         && result instanceof WriteResult.Failed failed
@@ -321,7 +366,13 @@ final class PendingAction {
    * Whether an update has been judged by a read alone, which an earlier write might yet outdate.
    */
   boolean restsOnUnsettledRead() {
-    return isNoop() ? !settledAsNoop : !settled && outcome != null && passingFailure() == 0;
+    return isNoop()
+        ? !settledAsNoop
+        : isUpdate()
+            && !settled
+            && outcome != null
+            && outcome.status() != 403
+            && passingFailure() == 0;
   }
 
   boolean isNoop() {
@@ -340,7 +391,8 @@ final class PendingAction {
   /** Lets go of an update's listing, and returns the size of what its outcome still shows of it. */
   int forgetListing() {
     base = null;
-    source = null;
+    fenced = null;
+    source = isUpdate() ? null : source;
     checked = null;
     byte[] kept = outcome instanceof ActionResult.Done done ? done.source() : null;
     return kept == null ? 0 : kept.length;

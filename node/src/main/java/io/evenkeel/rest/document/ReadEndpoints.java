@@ -16,14 +16,18 @@ import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.RawJson;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
+import io.evenkeel.rest.index.Fence;
 import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints that read listings by id. They see every acknowledged write. */
@@ -137,10 +141,28 @@ public final class ReadEndpoints {
   CompletableFuture<Read> read(String name, List<String> ids) {
     return indexes.reading(
         name,
-        index ->
-            documents
-                .read(index.id(), ids, TIMEOUT)
-                .thenApply(results -> new Read(index.name(), results)));
+        index -> {
+          CompletableFuture<List<ReadResult>> read = documents.read(index.id(), ids, TIMEOUT);
+          return (index.fence() == null
+                  ? read
+                  : read.thenApplyAsync(
+                      found -> shown(index, found), Platform.threads(Thread::startVirtualThread)))
+              .thenApply(results -> new Read(index.name(), results));
+        });
+  }
+
+  private List<ReadResult> shown(OpenIndex index, List<ReadResult> found) {
+    return found.stream().map(shownIn(indexes, index)).toList();
+  }
+
+  /** What the user sees of results that have just been read. Blocks for their mappings. */
+  static UnaryOperator<ReadResult> shownIn(Indexes indexes, OpenIndex index) {
+    if (index.fence() == null) {
+      return UnaryOperator.identity();
+    }
+    indexes.catchUpWithServers();
+    Fence fence = indexes.reopen(index).fence();
+    return fence == null ? UnaryOperator.identity() : fence::shown;
   }
 
   private static @Nullable Listing listing(ReadResult result, Params params) {

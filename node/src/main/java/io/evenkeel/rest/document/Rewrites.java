@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,9 +153,10 @@ public record Rewrites(
         continue;
       }
       stalled = read.contains(ReadResult.UNCONFIRMED);
+      UnaryOperator<ReadResult> shown = ReadEndpoints.shownIn(indexes, index);
       for (int i = 0; i < part.size(); i++) {
         try {
-          Listing listing = current(part.get(i).id(), stored.join().get(i));
+          Listing listing = current(part.get(i).id(), shown.apply(stored.join().get(i)));
           largestBytes = Math.max(largestBytes, listing == null ? 0 : (int) listing.bytes());
           Action action = rewrite.of(part.get(i), listing);
           if (action != null) {

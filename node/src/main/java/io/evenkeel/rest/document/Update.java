@@ -107,7 +107,7 @@ record Update(
     return changed;
   }
 
-  private static byte[] toBytes(ObjectNode listing) {
+  static byte[] toBytes(ObjectNode listing) {
     var bytes = new ByteArrayOutputStream();
     try (JsonGenerator json = new DecimalsKept(Json.MAPPER.createGenerator(bytes))) {
       Json.MAPPER.writeTree(json, listing);

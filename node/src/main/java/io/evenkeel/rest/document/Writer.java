@@ -188,6 +188,7 @@ final class Writer {
     try {
       coordinate(indexes::catchUp); // It may be an alias that was just added.
       if (indexes.catalog().resolve(name).isEmpty()) {
+        indexes.requireMayCreate(name);
         // A write that is too late must not bring back its index either.
         if (!formerIndexes.refuseLate(creators(jobs))) {
           return;
@@ -277,7 +278,7 @@ final class Writer {
    * batch. An update reads first and may retry, so it shares a round with no other job of its id.
    */
   private static List<List<PendingAction>> rounds(List<PendingAction> jobs) {
-    if (jobs.stream().noneMatch(PendingAction::isUpdate)) {
+    if (jobs.stream().noneMatch(PendingAction::readsFirst)) {
       return List.of(jobs);
     }
     record Placed(int round, boolean update) {}
@@ -285,8 +286,8 @@ final class Writer {
     var lastById = new HashMap<String, Placed>();
     for (PendingAction job : jobs) {
       Placed last = lastById.get(job.action().id());
-      int round = last == null ? 0 : last.round() + (last.update() || job.isUpdate() ? 1 : 0);
-      lastById.put(job.action().id(), new Placed(round, job.isUpdate()));
+      int round = last == null ? 0 : last.round() + (last.update() || job.readsFirst() ? 1 : 0);
+      lastById.put(job.action().id(), new Placed(round, job.readsFirst()));
       if (round == rounds.size()) {
         rounds.add(new ArrayList<>());
       }
@@ -299,7 +300,8 @@ final class Writer {
   private boolean attempt(OpenIndex index, List<PendingAction> jobs) {
     // Before an update is judged by a listing that lacks the failed write.
     setbacks.holdBack(slice);
-    List<PendingAction> updates = stillOpen(jobs).stream().filter(PendingAction::isUpdate).toList();
+    List<PendingAction> updates =
+        stillOpen(jobs).stream().filter(PendingAction::readsFirst).toList();
     List<ReadResult> stored;
     try {
       stored = updates.isEmpty() ? List.of() : bases.read(index, updates);
@@ -310,17 +312,20 @@ final class Writer {
 
     List<PendingAction> based = updates.subList(0, stored.size());
     try {
+      OpenIndex meant = index;
       if (!based.isEmpty()) {
         // An update may end with no write, so no leader would notice that its alias has moved.
         indexes.catchUpWithServers();
-        if (stillMeant(based) == null) {
+        meant = stillMeant(based);
+        if (meant == null) {
           return false;
         }
       }
       for (int i = 0; i < based.size(); i++) {
         PendingAction job = based.get(i);
         ReadResult listing = stored.get(i);
-        job.step(() -> job.baseOn(listing, indexes.groupsConfirmNoops()));
+        OpenIndex from = meant;
+        job.step(() -> job.baseOn(listing, from, indexes));
       }
       int end =
           based.size() < updates.size() ? jobs.indexOf(updates.get(based.size())) : jobs.size();

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +27,28 @@ public final class Catalog {
 
   private final Map<String, List<OpenIndex>> filtered = new HashMap<>();
 
+  /** Why a name may not be used, or null if it may. */
+  private final Function<String, @Nullable ApiException> refusals;
+
   Catalog(List<IndexInfo> infos) {
+    this(infos, infos.stream().map(OpenIndex::of).toList(), _ -> null);
+  }
+
+  /** One that has only some of the map's indexes. */
+  Catalog(
+      List<IndexInfo> infos,
+      List<OpenIndex> seen,
+      Function<String, @Nullable ApiException> refusals) {
     this.infos = infos;
-    for (IndexInfo info : infos) {
-      OpenIndex index = OpenIndex.of(info);
+    this.refusals = refusals;
+    for (OpenIndex index : seen) {
       byName.put(index.name(), index);
       byId.put(index.id(), index);
     }
     for (OpenIndex index : byName.values()) {
-      meanings.put(index.name(), List.of(index));
+      if (refusals.apply(index.name()) == null) {
+        meanings.put(index.name(), List.of(index));
+      }
       index
           .schema()
           .aliases()
@@ -108,8 +122,17 @@ public final class Catalog {
     return index.isWhole() && !UnreadableIndexes.includes(index);
   }
 
+  /** Why the user may not use the name, whether or not it exists. Null if it may. */
+  @Nullable ApiException refusal(String name) {
+    return refusals.apply(name);
+  }
+
   /** Why a name stands for no index that can be used. */
   ApiException absent(String name) {
+    ApiException refusal = refusal(name);
+    if (refusal != null) {
+      return refusal;
+    }
     for (OpenIndex index : resolve(name)) {
       if (UnreadableIndexes.includes(index)) {
         return UnreadableIndexes.refusal(index);

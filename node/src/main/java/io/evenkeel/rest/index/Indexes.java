@@ -6,13 +6,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.Scope;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Intent;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Wish;
 import io.evenkeel.replication.Condition.NoIndex;
 import io.evenkeel.replication.Condition.Unchanged;
+import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Arrived;
@@ -31,7 +34,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds, creates and changes the cluster's indexes. */
+/** Finds, creates and changes the cluster's indexes, or those that one scoped user sees. */
 public final class Indexes {
 
   /** That of an index with no settings and no fields. */
@@ -41,13 +44,33 @@ public final class Indexes {
   private final InstantSource clock;
   private final Meanings meanings;
   private final Templates templates;
-  private volatile Catalog known = Catalog.EMPTY;
+  private final Indexes whole;
+  private final @Nullable Scope scope;
+  private volatile Catalog known;
 
   public Indexes(Coordination coordination, InstantSource clock, Meanings meanings) {
     this.meanings = meanings;
     this.coordination = coordination;
     this.clock = clock;
     templates = new Templates(coordination);
+    whole = this;
+    scope = null;
+    known = Catalog.EMPTY;
+  }
+
+  private Indexes(Indexes whole, Scope scope) {
+    meanings = whole.meanings;
+    coordination = whole.coordination;
+    clock = whole.clock;
+    templates = whole.templates;
+    this.whole = whole;
+    this.scope = scope;
+    known = new ScopedCatalog(Catalog.EMPTY, scope, clock).make();
+  }
+
+  /** These as a scoped user sees them: only some, and each behind its {@link Fence}. */
+  public Indexes within(Scope other) {
+    return new Indexes(whole, other);
   }
 
   /** The indexes as this router knows them, which may trail the coordinators. */
@@ -63,6 +86,11 @@ public final class Indexes {
   public boolean groupsNoteMissingIndexes() {
     ClusterMap map = coordination.map();
     return map.laidOut() && map.featureLevel() >= NoIndex.LEVEL;
+  }
+
+  /** Whether every leader heeds a write's {@link WriteOp#basis}. */
+  public boolean groupsCheckBases() {
+    return coordination.map().featureLevel() >= WriteOp.BASIS_LEVEL;
   }
 
   public boolean groupsConfirmNoops() {
@@ -83,7 +111,10 @@ public final class Indexes {
   public Catalog catalogOf(ClusterMap map) {
     Catalog last = known;
     if (!last.infos().equals(map.indexes())) {
-      last = new Catalog(map.indexes());
+      last =
+          scope == null
+              ? new Catalog(map.indexes())
+              : new ScopedCatalog(whole.catalogOf(map), scope, clock).make();
       known = last;
     }
     return last;
@@ -174,6 +205,11 @@ public final class Indexes {
     return coordination.map().ranges().lineOf(groupOf(id));
   }
 
+  /** An index whether or not the user sees it, as it may not once its alias has moved on. */
+  public @Nullable IndexInfo inMap(long id) {
+    return coordination.map().index(id);
+  }
+
   /** Whether this router knows of no later mapping, and no deletion. */
   public boolean isCurrent(OpenIndex index) {
     return index.info().equals(coordination.map().index(index.id()));
@@ -204,6 +240,7 @@ public final class Indexes {
    * it has. Blocks.
    */
   public boolean createIfMissing(String name, Arrived request, Permit permit) {
+    requireMayCreate(name);
     Intent intent = null;
     for (var change = newChange(); change.before().resolve(name).isEmpty(); change = newChange()) {
       Definition definition = Definition.of(templates.under(name, Json.object()), false);
@@ -218,6 +255,16 @@ public final class Indexes {
     return false;
   }
 
+  /** Throws a 403 unless the user may make an index of that name by writing to it. */
+  public void requireMayCreate(String name) {
+    ApiException refusal = catalog().refusal(name);
+    if (refusal != null) {
+      throw refusal;
+    } else if (scope != null && scope.filter() != null) {
+      throw scope.refusal("has a filter, and so may not create the index [" + name + "]");
+    }
+  }
+
   /** The names and patterns of the indexes that it would select once a write had created them. */
   public List<String> yetToBeCreated(IndexExpression expression) {
     Catalog catalog = catalog();
@@ -228,6 +275,7 @@ public final class Indexes {
     return Stream.concat(
             names.stream().filter(name -> catalog.resolve(name).isEmpty()),
             templates.patternsWithAlias(names))
+        .filter(name -> scope == null || (scope.filter() == null && scope.allows(name)))
         .distinct()
         .toList();
   }
@@ -332,7 +380,7 @@ public final class Indexes {
   }
 
   private CatalogChange newChange() {
-    return new CatalogChange(catalog(), coordination.map().featureLevel());
+    return new CatalogChange(whole.catalog(), coordination.map().featureLevel());
   }
 
   private boolean submit(CatalogChange change, Intent intent, Permit permit) {

@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * An index as of one version of the map, with its mapping parsed.
  *
  * @param filter the query that narrows its searches, if it was selected through filtered aliases
+ * @param fence null unless it is seen by a user who may not see all of it
  */
-public record OpenIndex(IndexInfo info, Schema schema, @Nullable JsonNode filter) {
+public record OpenIndex(
+    IndexInfo info, Schema schema, @Nullable JsonNode filter, @Nullable Fence fence) {
   public OpenIndex(IndexInfo info, Schema schema) {
-    this(info, schema, null);
+    this(info, schema, null, null);
   }
 
   public OpenIndex withFilter(@Nullable JsonNode other) {
-    return other == null && filter == null ? this : new OpenIndex(info, schema, other);
+    return other == null && filter == null ? this : new OpenIndex(info, schema, other, fence);
   }
 
   /** The same index through any of several names. One without a filter shows all of it. */

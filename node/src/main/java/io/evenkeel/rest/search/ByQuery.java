@@ -1,6 +1,7 @@
 package io.evenkeel.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Caller;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.RestRequest;
@@ -10,6 +11,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.index.DeleteQueries;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.parse.Circumstances.Purpose;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.replication.Condition.NoIndex;
@@ -20,6 +22,7 @@ import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
 import io.evenkeel.rest.document.Destination;
 import io.evenkeel.rest.document.Rewrites;
+import io.evenkeel.rest.index.Fence;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
@@ -67,6 +70,7 @@ public final class ByQuery implements TaskWork {
   private final ByQueryTally tally;
   private final MemoryBudget.Claim memory;
   private final boolean waitedFor;
+  private final Caller caller;
 
   /** That of the client, if it waits for the end. */
   private final Permit client;
@@ -93,6 +97,7 @@ public final class ByQuery implements TaskWork {
                   kind.endpoint.substring(1),
                   Role.WRITE,
                   http -> new ByQuery(kind, http, searcher, refresher).answer(tasks, http.permit()))
+              .auditedWithBody()
               .params(ByQueryRequest.PARAMETERS)
               .body(SearchParser.MAX_BODY_BYTES);
       routes.add(
@@ -110,6 +115,7 @@ public final class ByQuery implements TaskWork {
     http.memory().add((long) SearchEndpoints.PARSED_BYTES_PER_BYTE * http.body().length);
     http.memory().add(Rewrites.HELD_BYTES);
     memory = http.memory();
+    caller = http.caller();
     this.refresher = refresher;
     indexes = searcher.indexes();
     request = ByQueryRequest.parse(kind, http);
@@ -188,7 +194,7 @@ public final class ByQuery implements TaskWork {
 
   @Override
   public String description() {
-    return request.description();
+    return caller.taskMark() + request.description();
   }
 
   @Override
@@ -235,8 +241,13 @@ public final class ByQuery implements TaskWork {
         .map(
             source ->
                 new Refresher.Delete(
-                    source.index().id(), DeleteQueries.of(source.index().info(), source.check())))
+                    source.index().id(), DeleteQueries.of(source.index().info(), fenced(source))))
         .toList();
+  }
+
+  private static SearchRequest fenced(MatchPages source) {
+    Fence fence = source.index().fence();
+    return fence == null ? source.check() : fence.around(source.check());
   }
 
   private Permit permit(Task task) {
@@ -280,7 +291,10 @@ public final class ByQuery implements TaskWork {
     return new Page(
         matches,
         unchanged(matches),
-        result.request().plan().withAfter(List.of()),
+        // A stored listing is checked by the fence itself, which alone sees its hidden fields.
+        (matches.index().fence() == null ? result.request() : matches.check())
+            .plan()
+            .withAfter(List.of()),
         result.merged().total(),
         result.page().stream().map(SearchResult.Shown::listing).toList());
   }

@@ -330,7 +330,8 @@ public record Scrolls(Searcher searcher) {
       throw Invalid.request("no scroll ids specified");
     }
     List<Long> open = ids.stream().flatMapToLong(Scrolls::viewIn).distinct().boxed().toList();
-    boolean all = ids.contains("_all");
+    // Views have no owners, so a scoped user frees only those that it names.
+    boolean all = ids.contains("_all") && request.caller().scope() == null;
     boolean any =
         (all || !open.isEmpty())
             && searcher.coordination().map().featureLevel() >= PinnedView.LEVEL;

@@ -12,6 +12,7 @@ import io.evenkeel.query.parse.Circumstances;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.index.Fence;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
@@ -192,6 +193,7 @@ public record Searcher(
       Function<SearchParser, SearchRequest> parse,
       long startNanos,
       Executor caller) {
+    Fence fence = index.fence();
     Steps.Runner step =
         (knowing, view, charge) -> {
           Function<SearchParser, SearchRequest> next = knowing.andThen(SearchRequest::nextToRun);
@@ -204,17 +206,19 @@ public record Searcher(
           boolean everywhere =
               only == null
                   || on(index, nowMillis, next).apply(new NoStatistics()).awaitsAllServers();
-          return service
-              .search(
-                  index.info(),
-                  on(index, nowMillis, next),
-                  fixed,
-                  everywhere ? null : only,
-                  view,
-                  startNanos,
-                  caller,
-                  charge)
-              .thenCompose(result -> newer.check(result, caller));
+          CompletableFuture<SearchResult> found =
+              service
+                  .search(
+                      index.info(),
+                      on(index, nowMillis, next),
+                      fixed,
+                      everywhere ? null : only,
+                      view,
+                      startNanos,
+                      caller,
+                      charge)
+                  .thenCompose(result -> newer.check(result, caller));
+          return fence == null ? found : found.thenApply(fence::shown);
         };
     return new Steps(
             step,
@@ -227,11 +231,19 @@ public record Searcher(
 
   private Function<TermStatistics, SearchRequest> on(
       OpenIndex index, long nowMillis, Function<SearchParser, SearchRequest> parse) {
-    return statistics -> parse.apply(parser(index, statistics, nowMillis));
+    Fence fence = index.fence();
+    Function<SearchParser, SearchRequest> fenced =
+        fence == null ? parse : parse.andThen(fence::around);
+    return statistics -> fenced.apply(parser(index, statistics, nowMillis));
   }
 
   SearchParser parser(OpenIndex index, TermStatistics statistics, long nowMillis) {
-    return new SearchParser(index.name(), index.schema(), statistics, nowMillis)
+    Fence fence = index.fence();
+    return new SearchParser(
+            index.name(),
+            index.schema(),
+            fence == null ? statistics : fence.statistics(statistics),
+            nowMillis)
         .under(
             new Circumstances(
                 index.filter(),

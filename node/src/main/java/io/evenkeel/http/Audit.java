@@ -1,0 +1,115 @@
+package io.evenkeel.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.evenkeel.runtime.ApiException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The audit log: a line of JSON in the router's log as each audited call begins and ends, and for
+ * each refusal.
+ *
+ * @param from the client's address
+ */
+record Audit(String user, String from, String method, String url) {
+  private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
+  private static final int MOST_CHARS = 2000;
+
+  /** For each user, so that nobody can fill the disk, or drown another's refusals. */
+  private static final int REFUSALS_A_SECOND = 100;
+
+  private static final Cache<String, Refusals> REFUSALS =
+      Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
+
+  /** A 403 that may end only a part of its request, such as an item of a bulk. */
+  static final class Refusal extends ApiException {
+    private static final long serialVersionUID = 1;
+    private final String user;
+    private final AtomicBoolean logged = new AtomicBoolean();
+
+    Refusal(String user, String reason) {
+      super(403, "security_exception", reason);
+      this.user = user;
+    }
+
+    void log() {
+      if (logged.compareAndSet(false, true)) {
+        logRefusal(user, Json.object().put("event", "refused").put("user", user), this);
+      }
+    }
+  }
+
+  /** One user's, in the present second. */
+  private static final class Refusals {
+    private long sinceNanos = System.nanoTime();
+    private int logged;
+    private long omitted;
+
+    /** Returns how many were left out since the last line, or -1 if this one is too. */
+    synchronized long count() {
+      if (System.nanoTime() - sinceNanos > Duration.ofSeconds(1).toNanos()) {
+        sinceNanos = System.nanoTime();
+        logged = 0;
+      }
+      if (logged == REFUSALS_A_SECOND) {
+        omitted++;
+        return -1;
+      }
+      logged++;
+      long before = omitted;
+      omitted = 0;
+      return before;
+    }
+  }
+
+  void began(byte @Nullable [] shownBody) {
+    ObjectNode line = line("began");
+    if (shownBody != null) {
+      line.put(
+          "body", cut(new String(shownBody, 0, Math.min(shownBody.length, 4 * MOST_CHARS), UTF_8)));
+    }
+    LOG.info("{}", line);
+  }
+
+  void ended(int status) {
+    LOG.info("{}", line("ended").put("status", status));
+  }
+
+  static boolean isRefusal(ApiException error) {
+    return error.status() == 401 || error.status() == 403;
+  }
+
+  void refused(ApiException error) {
+    if (error instanceof Refusal refusal) {
+      refusal.logged.set(true);
+    }
+    logRefusal(user, line("refused"), error);
+  }
+
+  private static void logRefusal(String user, ObjectNode line, ApiException error) {
+    long omitted = REFUSALS.get(user, _ -> new Refusals()).count();
+    if (omitted >= 0) {
+      line.put("status", error.status()).put("reason", cut(error.reason()));
+      LOG.info("{}", omitted == 0 ? line : line.put("omitted_before", omitted));
+    }
+  }
+
+  private ObjectNode line(String event) {
+    return Json.object()
+        .put("event", event)
+        .put("user", user)
+        .put("from", from)
+        .put("request", cut(method + " " + url));
+  }
+
+  private static String cut(String text) {
+    return text.length() <= MOST_CHARS ? text : text.substring(0, MOST_CHARS) + "...";
+  }
+}

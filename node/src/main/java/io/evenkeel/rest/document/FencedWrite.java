@@ -1,0 +1,144 @@
+package io.evenkeel.rest.document;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.rest.Bytes;
+import io.evenkeel.rest.Limits;
+import io.evenkeel.rest.index.Fence;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.analysis.Budget;
+import io.evenkeel.store.Listing;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try of a scoped user's write. Both the stored listing and the new one must be the user's, and
+ * the hidden fields stay as they are. The leader applies it only on top of the version that was
+ * judged here.
+ *
+ * @param stored whole, or null if there is none
+ */
+record FencedWrite(Fence fence, String id, @Nullable Listing stored) {
+  /** Throws a 403 if the listing is another's. */
+  static FencedWrite over(ReadResult read, Fence fence, String id) {
+    Listing stored = ReadEndpoints.listing(read, id);
+    if (stored != null && !fence.admits(stored)) {
+      throw fence.scope().refusal("may not write the id [" + id + "]");
+    }
+    return new FencedWrite(fence, id, stored);
+  }
+
+  /** What the user's update starts from. */
+  ReadResult shown() {
+    return stored == null ? ReadResult.ABSENT : new ReadResult.Found(fence.withoutHidden(stored));
+  }
+
+  Condition.IfSeqNo basis() {
+    return stored == null
+        ? WriteOp.NO_LISTING
+        : new Condition.IfSeqNo(stored.seqNo(), stored.term());
+  }
+
+  /** The source to store for the one that the user gave: with the stored hidden fields. */
+  byte[] whole(byte[] given) {
+    if (fence.hidden().isEmpty()) {
+      return given;
+    }
+    byte[] before = stored == null ? null : requireNonNull(stored.source());
+    if (stored != null && Arrays.equals(given, fence.withoutHidden(stored).source())) {
+      return requireNonNull(before);
+    }
+    byte[] whole =
+        Budget.run(
+            Budget.For.LISTING,
+            () -> {
+              Budget.current().holdTree((long) given.length + (before == null ? 0 : before.length));
+              ObjectNode listing = Json.parseObject(given);
+              if (hasHidden(listing, "")) {
+                throw refusal("with a hidden field");
+              }
+              return before != null && keepHidden(Json.parseObject(before), listing, "", this::seen)
+                  ? Update.toBytes(listing)
+                  : given;
+            });
+    return Bytes.of(whole).atMost(Limits.LISTING_BYTES, "the updated listing").toArray();
+  }
+
+  /** Checks the {@link #whole} of a given source against the mapping and the filter. */
+  Schema.Checked check(Schema schema, byte[] given, byte[] whole) {
+    Schema.Checked checked;
+    try {
+      checked = schema.check(whole);
+    } catch (ApiException mayQuoteAHiddenValue) {
+      var _ = schema.check(given);
+      throw refusal("beside its hidden fields, which do not fit the mapping");
+    }
+    if (fence.hasFilter() && checked.newFields() != null) {
+      throw refusal("with a field that is not mapped, since others share the mapping");
+    } else if (!fence.admits(id, whole)) {
+      throw refusal("so that it does not match the user's filter");
+    }
+    return checked;
+  }
+
+  private ApiException refusal(String how) {
+    return fence.scope().refusal("may not write [" + id + "] " + how);
+  }
+
+  private boolean isHidden(String path) {
+    return fence.hidden().stream().anyMatch(glob -> glob.covers(path));
+  }
+
+  private boolean hasHidden(JsonNode value, String path) {
+    return value.isArray()
+        ? value.valueStream().anyMatch(element -> hasHidden(element, path))
+        : value
+            .propertyStream()
+            .anyMatch(
+                field -> {
+                  String inner = Mapped.join(path, field.getKey());
+                  return isHidden(inner) || hasHidden(field.getValue(), inner);
+                });
+  }
+
+  private JsonNode seen() {
+    return Json.parseObject(requireNonNull(fence.withoutHidden(requireNonNull(stored)).source()));
+  }
+
+  /**
+   * Copies an object's hidden fields to its successor, and returns whether it had any. Nothing says
+   * which element of an array has become which, so one with hidden fields must stay as it was seen.
+   */
+  private boolean keepHidden(
+      JsonNode before, ObjectNode after, String path, Supplier<JsonNode> seen) {
+    boolean any = false;
+    for (Map.Entry<String, JsonNode> field : before.properties()) {
+      String key = field.getKey();
+      String inner = Mapped.join(path, key);
+      JsonNode value = field.getValue();
+      if (isHidden(inner)) {
+        after.set(key, value);
+      } else if (!hasHidden(value, inner)) {
+        continue;
+      } else if (value.isObject() && (after.path(key).isObject() || !after.hasNonNull(key))) {
+        keepHidden(value, after.withObjectProperty(key), inner, () -> seen.get().path(key));
+      } else if (value.isArray() && after.path(key).equals(seen.get().path(key))) {
+        after.set(key, value);
+      } else {
+        throw refusal("with another [" + inner + "], since that has hidden fields");
+      }
+      any = true;
+    }
+    return any;
+  }
+}

@@ -1,0 +1,246 @@
+package io.evenkeel.rest.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Scope;
+import io.evenkeel.index.Recheck;
+import io.evenkeel.query.Extras;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.parse.Circumstances;
+import io.evenkeel.query.parse.Preliminaries;
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.Glob;
+import io.evenkeel.schema.json.Surrogates;
+import io.evenkeel.search.SearchResult;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import io.evenkeel.wire.Hashes;
+import java.time.InstantSource;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What keeps a scoped user to its own listings and fields in one index. Every plan passes it on the
+ * way to the servers, and every listing on the way back. So no query and no writer of a response
+ * has to know of scopes. Thread-safe.
+ */
+public final class Fence {
+  private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
+
+  /** Those of no listings at all, under which every word weighs the same. */
+  private record EvenWeights() implements TermStatistics {
+    private static final long LISTINGS = 1_000;
+    private static final long WORDS_IN_A_FIELD = 32;
+
+    @Override
+    public long docCount(String field) {
+      return LISTINGS;
+    }
+
+    @Override
+    public long sumTotalTermFreq(String field) {
+      return LISTINGS * WORDS_IN_A_FIELD;
+    }
+
+    @Override
+    public long docFreq(String field, String term) {
+      return LISTINGS / 10;
+    }
+
+    @Override
+    public Collection<String> terms(String field) {
+      return List.of();
+    }
+  }
+
+  private static final TermStatistics EVEN_WEIGHTS = new EvenWeights();
+
+  /** The filter as it was parsed at some time, which matters only if it says {@code now}. */
+  private record Parsed(Node filter, long atMillis) {}
+
+  private final Scope scope;
+  private final OpenIndex whole;
+  private final @Nullable JsonNode filter;
+  private final boolean changesWithTime;
+  private final SourceFilter unhidden;
+  private final InstantSource clock;
+  private volatile @Nullable Parsed parsed;
+  private volatile boolean warned;
+
+  /** Takes the index as an admin sees it, and the filter that the user has there. */
+  Fence(Scope scope, OpenIndex whole, @Nullable JsonNode filter, InstantSource clock) {
+    this.scope = scope;
+    this.whole = whole;
+    this.filter = filter;
+    this.clock = clock;
+    changesWithTime = filter != null && filter.toString().contains("now");
+    unhidden = new SourceFilter(true, List.of(), scope.hidden().stream().map(Glob::new).toList());
+  }
+
+  public Scope scope() {
+    return scope;
+  }
+
+  /** Whether some of the index's listings may be others'. */
+  public boolean hasFilter() {
+    return filter != null;
+  }
+
+  public List<Glob> hidden() {
+    return unhidden.excludes();
+  }
+
+  /** The matches of a query that rests on no estimate and on no other search. Throws a 400. */
+  static Node parse(String index, Schema schema, JsonNode query, long nowMillis) {
+    byte[] body = Surrogates.escaped(Json.object().set("query", query).toString()).getBytes(UTF_8);
+    SearchRequest search =
+        new SearchParser(index, schema, new NoStatistics(), nowMillis)
+            .under(Circumstances.NONE.withPurpose(Circumstances.Purpose.WRITE))
+            .count(body, Map.of());
+    if (search.awaitsPreliminary()) {
+      throw ApiException.badRequest("the query needs another search before it");
+    }
+    return search.plan().query();
+  }
+
+  private Node filter() {
+    if (filter == null) {
+      return Node.ALL;
+    }
+    Parsed last = parsed;
+    long now = changesWithTime ? clock.millis() : 0;
+    if (last == null || last.atMillis != now) {
+      try {
+        last = new Parsed(parse(whole.name(), whole.schema(), filter, now), now);
+      } catch (ApiException e) {
+        if (!warned) { // The reason may name a hidden field, so only the log has it.
+          warned = true;
+          LOG.warn("The filter of {} does not fit {}: {}", scope.user(), whole.name(), e.reason());
+        }
+        throw scope.refusal("has a filter that does not fit [" + whole.name() + "]");
+      }
+      parsed = last;
+    }
+    return last.filter;
+  }
+
+  /** What its searches may weigh words by. */
+  public TermStatistics statistics(TermStatistics ofWholeIndex) {
+    return filter == null || scope.sharedScores() ? ofWholeIndex : EVEN_WEIGHTS;
+  }
+
+  /** The search, with every plan in it kept to the user's listings. */
+  public SearchRequest around(SearchRequest search) {
+    if (filter == null) {
+      return search;
+    }
+    Node own = filter();
+    Extras extras = search.extras();
+    return search
+        .withPlan(around(search.plan(), own))
+        .withExtras(
+            extras == null
+                ? null
+                : extras.withPremises(
+                    extras.premises().stream()
+                        .map(
+                            each ->
+                                new Preliminaries.Premise(around(each.plan(), own), each.holds()))
+                        .toList()));
+  }
+
+  private static Plan around(Plan plan, Node own) {
+    return new Plan(
+        Nodes.filtered(plan.query(), own),
+        plan.postFilter(),
+        plan.sort(),
+        plan.after(),
+        plan.topN(),
+        plan.scored(),
+        plan.aggs().stream().map(each -> around(each, own)).toList());
+  }
+
+  /** A global aggregation, which is always outermost, is the only one to pass over the query. */
+  private static AggPlan around(AggPlan plan, Node own) {
+    if (!(plan instanceof AggPlan.Global(List<AggPlan> subs))) {
+      return plan;
+    }
+    AggPlan.Filters narrowed =
+        subs.size() == 1 && subs.getFirst() instanceof AggPlan.Filters given
+            ? new AggPlan.Filters(
+                given.filters().stream()
+                    .map(each -> Nodes.unscored(Nodes.filtered(each, own)))
+                    .toList(),
+                given.subs())
+            : new AggPlan.Filters(List.of(own), subs);
+    return new AggPlan.Global(List.of(narrowed));
+  }
+
+  /** The result of a search that was made {@link #around}, without the hidden fields. */
+  public SearchResult shown(SearchResult result) {
+    if (hidden().isEmpty()) {
+      return result;
+    }
+    var inner = new HashMap<>(result.inner().listings());
+    inner.replaceAll((_, listing) -> withoutHidden(listing));
+    return result
+        .withPage(
+            result.page().stream()
+                .map(
+                    each ->
+                        new SearchResult.Shown(
+                            each.hit(), withoutHidden(each.listing()), each.whole()))
+                .toList())
+        .withInner(new SearchResult.Inner(inner, result.inner().ofGroups()));
+  }
+
+  /** A read by id as the user sees it. A tombstone does not say whose it is. */
+  public ReadResult shown(ReadResult read) {
+    return switch (read) {
+      case ReadResult.Found(Listing listing) ->
+          admits(listing) ? new ReadResult.Found(withoutHidden(listing)) : ReadResult.ABSENT;
+      case ReadResult.Absent _ -> filter == null ? read : ReadResult.ABSENT;
+      case ReadResult.Unconfirmed _ -> read;
+    };
+  }
+
+  public Listing withoutHidden(Listing listing) {
+    return listing.deleted() || hidden().isEmpty() ? listing : listing.cutTo(unhidden);
+  }
+
+  /** Whether a whole listing is the user's. */
+  public boolean admits(Listing listing) {
+    if (filter == null) {
+      return true;
+    } else if (listing.mappingVersion() > whole.info().mappingVersion()) {
+      throw ApiException.unanswered(
+          "[" + listing.id() + "]: this router has yet to learn of a new mapping. Try again");
+    }
+    return Recheck.hit(whole.schema(), Plan.of(filter(), 0), listing) != null;
+  }
+
+  /** Whether a checked source would be the user's if it were written now. */
+  public boolean admits(String id, byte[] source) {
+    int version = whole.info().mappingVersion();
+    return admits(
+        new Listing(
+            whole.id(), Hashes.of(id), id, source, 1, false, 0, 1, version, new Owner(0, 0, 0)));
+  }
+}

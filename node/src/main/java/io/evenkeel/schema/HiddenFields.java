@@ -1,0 +1,57 @@
+package io.evenkeel.schema;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.schema.json.Glob;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The part of a mapping that would give away some fields' values. */
+final class HiddenFields {
+  private HiddenFields() {}
+
+  /**
+   * The paths that the patterns cover, the fields that those are copied to, and the completions
+   * that take a context from them.
+   */
+  static Predicate<String> of(Schema schema, List<Glob> patterns) {
+    var all = new ArrayList<>(patterns);
+    Predicate<String> hidden = path -> all.stream().anyMatch(glob -> glob.covers(path));
+    for (int known = 0; known < all.size(); ) {
+      known = all.size();
+      for (Mapped.Leaf field : schema.leaves()) {
+        if (hidden.test(field.path())) {
+          field.copyTo().stream()
+              .filter(hidden.negate())
+              .toList()
+              .forEach(target -> all.add(new Glob(target, true)));
+        } else if (field.type() instanceof FieldType.Completion type
+            && type.contexts().values().stream()
+                .anyMatch(path -> !path.isEmpty() && hidden.test(path))) {
+          all.add(new Glob(field.path(), true));
+        }
+      }
+    }
+    return hidden;
+  }
+
+  /** Takes what is not shown out of the mapping of the object or field at that path. */
+  static void removeFrom(ObjectNode mapping, String path, Predicate<String> shown) {
+    JsonNode targets = mapping.path("copy_to");
+    if (targets instanceof ArrayNode several) {
+      several.removeIf(target -> !shown.test(target.asText()));
+    }
+    if (targets.isTextual() ? !shown.test(targets.asText()) : targets.isEmpty()) {
+      mapping.remove("copy_to");
+    }
+    for (String kind : List.of("properties", "fields")) {
+      if (mapping.get(kind) instanceof ObjectNode children) {
+        children.properties().removeIf(child -> !shown.test(Mapped.join(path, child.getKey())));
+        children.forEachEntry(
+            (name, child) -> removeFrom((ObjectNode) child, Mapped.join(path, name), shown));
+      }
+    }
+  }
+}

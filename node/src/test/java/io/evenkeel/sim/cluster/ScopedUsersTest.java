@@ -1,0 +1,465 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Caller;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Scope;
+import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.http.SimHttp.Call;
+import io.evenkeel.http.SimHttp.Endpoint;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The index {@code mixed} has two employers' listings, with secrets. The index {@code alone} has
+ * only acme's, and has never heard of the secrets. Acme must be unable to tell the two apart.
+ */
+class ScopedUsersTest {
+  private static final String OPEN_FIELDS =
+      """
+      'employer': {'type': 'keyword'}, 'city': {'type': 'keyword'}, 'bid': {'type': 'long'},
+      'title': {'type': 'text', 'fields': {'typed': {'type': 'completion'}}},
+      'near': {'type': 'knn_vector', 'dimension': 2},
+      'pay': {'properties': {'shown': {'type': 'long'}%s}},
+      'shifts': {'type': 'nested', 'properties': {'day': {'type': 'keyword'}%s}}""";
+
+  private static final String SECRET_FIELDS =
+      """
+      , 'notes': {'type': 'text', 'copy_to': 'all', 'fields': {'raw': {'type': 'keyword'}}},
+      'all': {'type': 'text'}, 'tier': {'type': 'keyword'},
+      'hint': {'type': 'completion', 'contexts': [{'name': 't', 'type': 'category', 'path': 'tier'}]}""";
+
+  private static final List<String> HIDDEN = List.of("notes", "tier", "*.secret");
+  private static final Caller ACME =
+      user("{'term': {'employer': 'acme'}}", HIDDEN, "mixed", "alone", "copy");
+
+  private static final String SEARCHES =
+      """
+      {}
+      {'query': {'match': {'title': 'night nurse'}}, 'explain': true, 'highlight': {'fields': {'*': {}}}}
+      {'query': {'bool': {'must_not': {'term': {'employer': 'acme'}}}}}
+      {'query': {'ids': {'values': ['a1', 'b1']}}, 'fields': ['*'], 'docvalue_fields': ['*']}
+      {'query': {'match': {'notes': 'secret1'}}}
+      {'query': {'match': {'all': 'secret1'}}}
+      {'query': {'term': {'notes.raw': {'value': 'secret1', '_name': 'n'}}}}
+      {'query': {'range': {'pay.secret': {'gte': 2}}}}
+      {'query': {'exists': {'field': 'note*'}}}
+      {'query': {'exists': {'field': 'pay'}}, '_source': ['notes', 'pay.*']}
+      {'query': {'query_string': {'query': 'secret1 OR *:secret2 OR notes:secret3'}}}
+      {'query': {'simple_query_string': {'query': 'secret*'}}}
+      {'query': {'multi_match': {'query': 'secret1 nurse', 'fields': ['*'], 'lenient': true}}}
+      {'query': {'nested': {'path': 'shifts', 'query': {'term': {'shifts.secret': 's1'}}}}}
+      {'query': {'nested': {'path': 'shifts', 'query': {'match_all': {}}, 'inner_hits': {'fields': ['*']}}}}
+      {'query': {'match_phrase_prefix': {'title': {'query': 'nurs', 'max_expansions': 1}}}, 'explain': true}
+      {'query': {'fuzzy': {'title': {'value': 'nursa', 'max_expansions': 1}}}, 'explain': true}
+      {'query': {'more_like_this': {'fields': ['title', 'notes'], 'like': [{'_id': 'b1'}], 'min_term_freq': 1, 'min_doc_freq': 1}}}
+      {'query': {'more_like_this': {'fields': ['title', 'notes'], 'like': [{'_id': 'a1'}], 'min_term_freq': 1, 'min_doc_freq': 1}}, 'explain': true}
+      {'query': {'more_like_this': {'fields': ['title'], 'like': 'nurse', 'min_term_freq': 1, 'min_doc_freq': 6}}}
+      {'query': {'knn': {'near': {'vector': [0, 0], 'k': 2}}}}
+      {'query': {'hybrid': {'queries': [{'match': {'title': 'nurse'}}, {'range': {'bid': {'gte': 2}}}]}}}
+      {'query': {'match': {'title': 'nurse'}}, 'rescore': {'window_size': 2, 'query': {'rescore_query': {'term': {'city': 'c1'}}}}}
+      {'query': {'function_score': {'field_value_factor': {'field': 'bid'}}}}
+      {'query': {'function_score': {'field_value_factor': {'field': 'bid'}}}, 'min_score': 2}
+      {'query': {'bool': {'filter': {'function_score': {'field_value_factor': {'field': 'bid'}, 'min_score': 2}}}}}
+      {'query': {'bool': {'must_not': {'function_score': {'field_value_factor': {'field': 'bid'}, 'min_score': 2}}}}}
+      {'query': {'function_score': {'query': {'ids': {'values': ['b1']}}, 'field_value_factor': {'field': 'bid'}, 'min_score': 2}}}
+      {'aggs': {'g': {'global': {}, 'aggs': {'f': {'filter': {'function_score': {'field_value_factor': {'field': 'bid'}, 'min_score': 2}}}}}}}
+      {'query': {'function_score': {'field_value_factor': {'field': 'pay.secret', 'missing': 1}}}}
+      {'sort': ['pay.secret']}
+      {'sort': [{'tier': {'unmapped_type': 'keyword'}}, 'bid']}
+      {'collapse': {'field': 'city', 'inner_hits': {'name': 'i', 'sort': ['bid']}}, 'sort': ['bid']}
+      {'collapse': {'field': 'tier'}}
+      {'aggs': {'t': {'terms': {'field': 'tier'}}, 's': {'sum': {'field': 'pay.secret'}}}}
+      {'aggs': {'t': {'terms': {'field': 'city', 'min_doc_count': 0}}}, 'query': {'term': {'city': 'c1'}}}
+      {'aggs': {'n': {'nested': {'path': 'shifts'}, 'aggs': {'t': {'terms': {'field': 'shifts.day', 'min_doc_count': 0}}}}}, 'query': {'ids': {'values': ['a1']}}}
+      {'aggs': {'g': {'global': {}, 'aggs': {'t': {'terms': {'field': 'employer'}}, 'h': {'top_hits': {'sort': ['bid']}}}}}, 'query': {'match_none': {}}}
+      {'aggs': {'f': {'filter': {'match_all': {}}, 'aggs': {'g': {'global': {}}}}}}
+      {'aggs': {'t': {'terms': {'field': 'city', 'order': {'m': 'desc'}}, 'aggs': {'m': {'max': {'field': 'bid'}}}}}}
+      {'aggs': {'c': {'composite': {'sources': [{'e': {'terms': {'field': 'employer'}}}]}}, 'n': {'cardinality': {'field': 'city'}}}}
+      {'suggest': {'s': {'text': 'nursa', 'term': {'field': 'title', 'suggest_mode': 'always'}}}}
+      {'suggest': {'s': {'text': 'secret', 'term': {'field': 'notes'}}}}
+      {'suggest': {'s': {'prefix': 'n', 'completion': {'field': 'title.typed'}}}}
+      {'suggest': {'s': {'prefix': 'n', 'completion': {'field': 'hint', 'contexts': {'t': ['gold']}}}}}
+      """;
+
+  private BackupScript run;
+
+  @Test
+  void noReadTellsOfOthersListingsOrHiddenFields() {
+    play(
+        () -> {
+          SEARCHES.lines().forEach(body -> same("POST /@/_search " + body));
+          List.of(
+                  "GET /@/_count",
+                  "GET /@/_search?q=secret1",
+                  "GET /@/_doc/a1",
+                  "GET /@/_doc/b1",
+                  "GET /@/_doc/b1?version=9",
+                  "HEAD /@/_doc/b1",
+                  "GET /@/_source/a1?_source_includes=notes,pay",
+                  "GET /@/_source/b1",
+                  "POST /@/_mget?deleted=true {'ids': ['a1', 'b1', 'gone']}",
+                  "POST /@/_explain/a1?_source=true {'query': {'match': {'title': 'nurse'}}}",
+                  "POST /@/_explain/b1 {'query': {'match_all': {}}}",
+                  "POST /_msearch {'index': '@'}\n{'size': 100}\n",
+                  "POST /@/_analyze {'field': 'notes.raw', 'text': 'A B'}",
+                  "GET /@/_mapping",
+                  "GET /@/_alias")
+              .forEach(this::same);
+          assertThat(ok(ACME, "GET /mixed/_count").path("count").asInt()).isEqualTo(4);
+          assertThat(ok(ACME, "GET /_count").path("count").asInt()).isEqualTo(8);
+        });
+  }
+
+  @Test
+  void otherIndexesAreRefusedWhetherOrNotTheyExist() {
+    play(
+        () -> {
+          for (String name : List.of("jobs", "none", "others")) {
+            List.of(
+                    "GET /@/_search",
+                    "GET /mixed,@/_count",
+                    "GET /@/_doc/1",
+                    "GET /@",
+                    "GET /@/_export",
+                    "PUT /@/_doc/1 {}",
+                    "DELETE /@/_doc/1",
+                    "POST /@/_delete_by_query {'query': {'match_all': {}}}",
+                    "POST /_reindex {'source': {'index': '@'}, 'dest': {'index': 'alone'}}",
+                    "POST /_reindex {'source': {'index': 'alone'}, 'dest': {'index': '@'}}")
+                .forEach(request -> refused(ACME, request.replace("@", name)));
+          }
+          Caller partner = user(null, List.of(), "own-*");
+          ok(partner, "PUT /own-1/_doc/1 {'new': 1}");
+          assertThat(ok(partner, "GET /_mapping").fieldNames())
+              .toIterable()
+              .containsExactly("own-1");
+          assertThat(ok(Caller.LOCAL, "GET /_mapping")).hasSize(4);
+          assertThat(ok(partner, "GET /own-1/_export").path("listings")).hasSize(1);
+          refused(ACME, "PUT /copy/_doc/1 {'employer': 'acme'}");
+        });
+  }
+
+  @Test
+  void everyRouteIsClosedButForThese() {
+    play(
+        () -> {
+          Set<String> open = new TreeSet<>();
+          for (Endpoint each : run.cluster.routers.getFirst().http.endpoints()) {
+            String path = each.pattern().replace("{index}", "mixed").replaceAll("\\{\\w+}", "x");
+            Answer answer = send(0, ACME, each.method() + " " + path).get();
+            String reason = answer.json().at("/error/reason").asText();
+            if (!reason.contains("has a scope") && !reason.contains("needs admin")) {
+              open.add(each.name());
+            }
+          }
+          assertThat(String.join(" ", open))
+              .isEqualTo(
+                  "alias_exists analyze bulk cancel_task clear_scroll count create delete"
+                      + " delete_by_query exists explain export get get_alias get_index get_mapping"
+                      + " get_settings get_source get_task index index_exists info list_tasks mget"
+                      + " msearch refresh reindex scroll search update update_by_query");
+        });
+  }
+
+  @Test
+  void aWriteMustFindItsOwnListingAndLeaveItsOwn() {
+    play(
+        () -> {
+          String before = all();
+          List.of(
+                  "PUT /mixed/_doc/b1 {'employer': 'acme'}",
+                  "PUT /mixed/_doc/b1?version=99&version_type=external {'employer': 'acme'}",
+                  "PUT /mixed/_create/b1 {'employer': 'acme'}",
+                  "POST /mixed/_update/b1 {'doc': {'employer': 'acme'}, 'doc_as_upsert': true}",
+                  "DELETE /mixed/_doc/b1",
+                  "POST /mixed/_update/a1 {'doc': {'employer': 'birch'}}",
+                  "POST /mixed/_update/new {'doc': {}, 'upsert': {'employer': 'birch'}}",
+                  "POST /mixed/_doc {'title': 'of nobody'}",
+                  "POST /mixed/_doc {'employer': 'acme', 'brand_new': 1}",
+                  "POST /mixed/_update/a1 {'doc': {'notes': 'secret1'}}",
+                  "POST /mixed/_update/a1 {'doc': {'notes.': null}}",
+                  "POST /mixed/_update/a1 {'doc': {'pay.secret': 1}}",
+                  "POST /mixed/_update/a1 {'doc': {'pay': [{'secret': 1}]}}",
+                  "POST /mixed/_update/a1 {'doc': {'shifts': []}}",
+                  "GET /mixed/_export")
+              .forEach(request -> refused(ACME, request));
+          assertThat(all()).isEqualTo(before);
+
+          JsonNode bulk =
+              ok(
+                  ACME,
+                  """
+                  POST /mixed/_bulk {'index': {'_id': 'n', 'version': 5, 'version_type': 'external'}}
+                  {'employer': 'acme'}
+                  {'index': {'_id': 'n', 'version': 4, 'version_type': 'external'}}
+                  {'employer': 'acme'}
+                  {'delete': {'_id': 'b1'}}
+                  {'create': {'_id': 'n'}}
+                  {'employer': 'acme'}
+                  {'delete': {'_id': 'n'}}
+                  {'delete': {'_id': 'n'}}
+                  {'index': {'_index': 'jobs'}}
+                  {'employer': 'acme'}
+                  """);
+          assertThat(bulk.findValuesAsText("status"))
+              .containsExactly("201", "409", "403", "409", "200", "404", "403");
+        });
+  }
+
+  @Test
+  void hiddenFieldsOutliveEveryWriteAndAreNeverCopied() {
+    play(
+        () -> {
+          String shifts = "'shifts': [{'day': 'd1'}]";
+          ok(ACME, "PUT /mixed/_doc/a1 {'employer': 'acme', %s}".formatted(shifts));
+          assertThat(
+                  ok(ACME, "POST /mixed/_update/a1?_source=true {'doc': {'bid': 7}}")
+                      .at("/get/_source"))
+              .isEqualTo(json("{'employer': 'acme', 'bid': 7, 'pay': {}, %s}".formatted(shifts)));
+          assertThat(ok(ACME, "POST /mixed/_update_by_query?refresh=true").path("updated").asInt())
+              .isEqualTo(4);
+          assertThat(ok(Caller.LOCAL, "GET /mixed/_source/a1"))
+              .isEqualTo(
+                  json(
+                      "{'employer': 'acme', 'bid': 7, 'notes': 'secret1', 'tier': 'gold', 'pay': {'secret': 1},"
+                          + " 'shifts': [{'day': 'd1', 'secret': 's1'}]}"));
+
+          ok(
+              ACME,
+              "POST /_reindex?refresh=true {'source': {'index': 'mixed'}, 'dest': {'index': 'alone'}}");
+          assertThat(ok(Caller.LOCAL, "GET /alone/_search").toString())
+              .doesNotContain("secret", "birch");
+          assertThat(ok(user(null, HIDDEN, "mixed"), "GET /mixed/_export").toString())
+              .contains("birch")
+              .doesNotContain("secret");
+        });
+  }
+
+  @Test
+  void aFilterMayReadAHiddenFieldAndIsNeverShown() {
+    Caller gold = user("{'term': {'tier': 'gold'}}", HIDDEN, "mixed");
+    play(
+        () -> {
+          assertThat(ok(gold, "GET /mixed/_search?explain=true&q=nurse").toString())
+              .contains("a1")
+              .doesNotContain("gold", "b1");
+          ok(gold, "POST /mixed/_update/a1 {'doc': {'bid': 9}}");
+          assertThat(
+                  ok(gold, "POST /mixed/_delete_by_query?refresh=true {'query': {'match_all': {}}}")
+                      .path("deleted")
+                      .asInt())
+              .isEqualTo(4);
+          assertThat(ok(Caller.LOCAL, "GET /mixed/_count").path("count").asInt()).isEqualTo(12);
+          refused(user("{'nonsense': {}}", List.of(), "mixed"), "GET /mixed/_count");
+        });
+  }
+
+  @Test
+  void anAliasIsABoundaryForAUserWhoHasOnlyThat() {
+    Caller birch = user(null, List.of(), "others");
+    play(
+        () -> {
+          ok(birch, "GET /others/_doc/b1");
+          assertThat(send(0, birch, "GET /others/_doc/a1").get().status()).isEqualTo(404);
+          refused(birch, "DELETE /others/_doc/a1");
+          refused(birch, "GET /mixed/_doc/b1");
+          assertThat(ok(birch, "GET /*/_count").path("count").asInt()).isEqualTo(12);
+          ok(
+              Caller.LOCAL,
+              "PUT /mixed/_alias/cheap {'filter': {'bool': {'must_not': {'term': {'tier': 'gold'}}}}}");
+          refused(user(null, HIDDEN, "cheap"), "GET /cheap/_count");
+        });
+  }
+
+  @Test
+  void anothersScrollOrTaskGivesNothingAway() {
+    play(
+        () -> {
+          String next = "POST /_search/scroll {'scroll_id': '%s'}";
+          String id =
+              ok(Caller.LOCAL, "GET /mixed/_search?scroll=1m&size=1").path("_scroll_id").asText();
+          ok(ACME, "DELETE /_search/scroll/_all");
+          assertThat(ok(ACME, next.formatted(id)).toString())
+              .contains("acme")
+              .doesNotContain("secret", "birch");
+          ok(Caller.LOCAL, next.formatted(id));
+          id = ok(Caller.LOCAL, "GET /jobs/_search?scroll=1m&size=1").path("_scroll_id").asText();
+          assertThat(send(0, ACME, next.formatted(id)).get().status()).isEqualTo(404);
+
+          var seen = new ArrayList<String>();
+          JsonNode page = ok(ACME, "GET /mixed/_search?scroll=1m&size=1&sort=bid");
+          ok(Caller.LOCAL, "POST /mixed/_update/a3?refresh=true {'doc': {'employer': 'birch'}}");
+          for (;
+              !page.at("/hits/hits").isEmpty();
+              page = ok(ACME, next.formatted(page.path("_scroll_id").asText()))) {
+            seen.addAll(page.findValuesAsText("_id"));
+          }
+          assertThat(seen).containsExactly("a1", "a2", "a4");
+
+          String slow =
+              "POST /mixed/_update_by_query?wait_for_completion=false&scroll_size=1&requests_per_second=0.1";
+          String others = ok(Caller.LOCAL, slow).path("task").asText();
+          String own = ok(ACME, slow + "&conflicts=proceed").path("task").asText();
+          assertThat(ok(ACME, "GET /_tasks?group_by=parents").path("tasks").fieldNames())
+              .toIterable()
+              .containsExactly(own);
+          assertThat(send(0, ACME, "GET /_tasks/" + others).get().status()).isEqualTo(404);
+          ok(ACME, "POST /_tasks/_cancel");
+          assertThat(ok(Caller.LOCAL, "GET /_tasks/" + others).at("/task/cancelled").asBoolean())
+              .isFalse();
+          ok(Caller.LOCAL, "POST /_tasks/_cancel");
+        });
+  }
+
+  /** The admin's write is last in any order, since the id is not acme's after it. */
+  @Test
+  void noRaceOrFailoverLetsAWriteReachAListingThatHasChangedHands() {
+    List<String> writes =
+        List.of(
+            "PUT /mixed/_doc/@ {'employer': 'acme'}",
+            "PUT /mixed/_doc/@?version=50&version_type=external {'employer': 'acme'}",
+            "DELETE /mixed/_doc/@",
+            "POST /mixed/_update/@?retry_on_conflict=3 {'doc': {'employer': 'acme'}, 'doc_as_upsert': true}");
+    play(
+        () -> {
+          var random = new Random(1);
+          for (int i = 0; i < 160; i++) {
+            String id = "r" + i;
+            if (random.nextBoolean()) {
+              ok(ACME, "PUT /mixed/_doc/" + id + " {'employer': 'acme', 'bid': 1}");
+            }
+            Supplier<Answer> taking =
+                send(1, Caller.LOCAL, "PUT /mixed/_doc/" + id + " {'employer': 'birch'}");
+            run.world.runFor(Duration.ofNanos(random.nextInt(3_000_000)));
+            Supplier<Answer> racing = send(0, ACME, writes.get(i % 4).replace("@", id));
+            if (i == 80) {
+              run.cluster.servers.getFirst().kill();
+            }
+            assertThat(racing.get().status()).isIn(200, 201, 403, 404, 409, 429, 500, 503);
+            if (taking.get().status() < 300) {
+              assertThat(ok(Caller.LOCAL, "GET /mixed/_source/" + id))
+                  .as(id)
+                  .isEqualTo(json("{'employer': 'birch'}"));
+            }
+          }
+          run.cluster.servers.getFirst().startIfDown();
+        });
+  }
+
+  private void play(Runnable events) {
+    Consumer<BackupScript> script =
+        started -> {
+          run = started;
+          String index = "PUT /%s {'mappings': {'properties': {%s}}}";
+          ok(Caller.LOCAL, index.formatted("alone", OPEN_FIELDS.formatted("", "")));
+          ok(
+              Caller.LOCAL,
+              index.formatted(
+                  "mixed",
+                  OPEN_FIELDS.formatted(
+                          ", 'secret': {'type': 'long'}", ", 'secret': {'type': 'keyword'}")
+                      + SECRET_FIELDS));
+          ok(Caller.LOCAL, "PUT /mixed/_alias/others {'filter': {'term': {'employer': 'birch'}}}");
+          load();
+          events.run();
+        };
+    new BackupScript(_ -> new SimCluster.Shape(3, 3, 1, 3, 3, 2), script).run();
+  }
+
+  private void load() {
+    for (int n = 1; n <= 4; n++) {
+      String own =
+          "{'employer': 'acme', 'title': 'night nurse%s', 'city': 'c%d', 'bid': %d, 'near': [%d, 1],"
+                  .formatted(" lead".repeat(n), n % 2, n, n)
+              + " 'pay': {'shown': 1%s}, 'shifts': [{'day': 'd#'%s}]%s}";
+      own = own.replace("#", "" + n);
+      ok(Caller.LOCAL, "PUT /alone/_doc/a" + n + " " + own.formatted("", "", ""));
+      ok(
+          Caller.LOCAL,
+          "PUT /mixed/_doc/a"
+              + n
+              + " "
+              + own.formatted(
+                  ", 'secret': " + n,
+                  ", 'secret': 's" + n + "'",
+                  ", 'notes': 'secret" + n + "', 'tier': 'gold'"));
+    }
+    for (int n = 1; n <= 12; n++) { // They would come first, or fail a search, if they counted.
+      ok(
+          Caller.LOCAL,
+          ("PUT /mixed/_doc/b%d {'employer': 'birch', 'title': 'nursa nurse', 'city': 'c%d', 'bid': -%d,"
+                  + " 'near': [0, 0], 'shifts': [{'day': 'b'}], 'notes': 'secret1'}")
+              .formatted(n, n, n));
+    }
+    ok(Caller.LOCAL, "PUT /mixed/_doc/gone {'employer': 'birch'}");
+    ok(Caller.LOCAL, "DELETE /mixed/_doc/gone");
+    ok(Caller.LOCAL, "POST /_refresh");
+  }
+
+  private String all() {
+    return ok(Caller.LOCAL, "GET /mixed/_export?deleted=true").toString();
+  }
+
+  private void same(String request) {
+    assertThat(seen(request, "mixed")).as(request).isEqualTo(seen(request, "alone"));
+  }
+
+  private String seen(String request, String index) {
+    Answer answer = send(0, ACME, request.replace("@", index)).get();
+    for (String varying : List.of("took", "_seq_no")) {
+      answer.json().findParents(varying).forEach(parent -> ((ObjectNode) parent).remove(varying));
+    }
+    return answer.toString().replace(index, "@");
+  }
+
+  private void refused(Caller caller, String request) {
+    Answer answer = send(0, caller, request).get();
+    assertThat(answer.status()).as("%s: %s", request, answer).isEqualTo(403);
+  }
+
+  private JsonNode ok(Caller caller, String request) {
+    Answer answer = send(0, caller, request).get();
+    assertThat(answer.status()).as("%s: %s", request, answer).isIn(200, 201);
+    return answer.json();
+  }
+
+  private Supplier<Answer> send(int router, Caller caller, String request) {
+    String[] parts = (request + " ").split(" ", 3);
+    String body = parts[2].substring(0, Math.max(0, parts[2].length() - 1)).replace('\'', '"');
+    var answers = new ArrayList<Answer>();
+    run.cluster
+        .routers
+        .get(router)
+        .http
+        .send(new Call(parts[0], parts[1], body, caller), () -> false, answers::add);
+    return () -> {
+      assertThat(run.world.runUntil(() -> !answers.isEmpty(), Duration.ofMinutes(2))).isTrue();
+      return answers.getFirst();
+    };
+  }
+
+  private static Caller user(@Nullable String filter, List<String> hidden, String... indexes) {
+    return new Caller(
+        "acme",
+        Role.WRITE,
+        new Scope("acme", List.of(indexes), filter == null ? null : json(filter), hidden, false));
+  }
+
+  private static JsonNode json(String text) {
+    return Json.parseObject(text.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+  }
+}
