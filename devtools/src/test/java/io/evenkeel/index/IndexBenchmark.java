@@ -2,6 +2,7 @@ package io.evenkeel.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.google.errorprone.annotations.FormatMethod;
 import com.sun.management.OperatingSystemMXBean;
@@ -9,6 +10,7 @@ import com.sun.management.ThreadMXBean;
 import io.evenkeel.fanout.BareFrames;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.kernel.Reuse;
 import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.LiveSegment;
@@ -17,6 +19,7 @@ import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
@@ -36,6 +39,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -47,6 +51,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -117,6 +122,9 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   @Option(names = "--check-every", description = "compare one search in so many with Lucene")
   int checkEvery;
+
+  @Option(names = "--no-reuse", description = "search every base anew each time")
+  boolean noReuse;
 
   @Option(names = "--seed")
   long seed = 1;
@@ -287,7 +295,7 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   private void round(LocalIndex index, SearchParser parser, int round) throws IOException {
     List<Asked> asked = searches(parser, round);
-    var timed = new Timed(shown(index), asked.size());
+    var timed = new Timed(shown(index), noReuse ? null : Reuse.OF_PROCESS);
     if (round == rounds / 3) {
       allocated = 0;
       cpuNanos = 0;
@@ -301,7 +309,7 @@ public final class IndexBenchmark implements Callable<Integer> {
       List<Asked> some = asked.subList(from, Math.min(asked.size(), from + frame));
       answer(BareFrames.pack(some.stream().map(Asked::plan).toList()), timed);
     }
-    long[] took = timed.took;
+    long[] took = timed.nanosOf(asked);
     if (round < rounds / 3) {
       print("round %d: %.1f us", round, Arrays.stream(took).average().orElse(0) / 1e3);
       return;
@@ -328,13 +336,14 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   /** Notes each search's time in the kernel, which leaves out reading its plan. */
   private static final class Timed implements ShareIndex.Snapshot {
-    private final long[] took;
+    private final List<Plan> run = new ArrayList<>();
+    private final LongArrayList nanos = new LongArrayList();
+    private final @Nullable Reuse reuse;
     private List<ShownSegment> shown;
-    private int searches;
 
-    Timed(List<ShownSegment> shown, int most) {
+    Timed(List<ShownSegment> shown, @Nullable Reuse reuse) {
       this.shown = shown;
-      took = new long[most];
+      this.reuse = reuse;
     }
 
     @Override
@@ -350,8 +359,23 @@ public final class IndexBenchmark implements Callable<Integer> {
     @Override
     public void search(Plan plan, AnswerWriter answer) {
       long started = System.nanoTime();
-      Kernel.search(shown, plan, answer);
-      took[searches++] = System.nanoTime() - started;
+      Kernel.search(shown, plan, reuse, answer);
+      nanos.add(System.nanoTime() - started);
+      run.add(plan);
+    }
+
+    /**
+     * Each search's time. A frame's plans do not run in their order, so they are found by value.
+     */
+    long[] nanosOf(List<Asked> asked) {
+      Map<Plan, Long> byPlan = new HashMap<>();
+      for (int i = 0; i < run.size(); i++) {
+        byPlan.put(run.get(i), nanos.get(i));
+      }
+      return asked.stream()
+          .map(each -> PlanCodec.decode(PlanCodec.encode(each.plan)))
+          .mapToLong(sent -> byPlan.getOrDefault(sent, 0L))
+          .toArray();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.evenkeel.index;
 
 import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.kernel.Reuse;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
@@ -60,7 +61,7 @@ public final class View implements AutoCloseable {
    *     is damaged
    */
   public void search(Plan plan, AnswerWriter answer) {
-    read(segments -> Kernel.search(segments, plan, answer));
+    read(segments -> Kernel.search(segments, plan, Reuse.OF_PROCESS, answer));
   }
 
   /** As {@link Kernel#expect}. It fails as a search does. */

@@ -193,7 +193,7 @@ final class RandomPlans {
     return oneIn(2) ? "w" + random.nextInt(4) : Sample.word(random);
   }
 
-  private Node filter() {
+  Node filter() {
     return switch (random.nextInt(11)) {
       case 10 -> box();
       case 9 ->

@@ -33,6 +33,7 @@ public final class KeywordCounter {
   final JointCounter joint = new JointCounter();
   private final OrdinalCounts inLead = new OrdinalCounts();
   private final OrdinalCounts inOther = new OrdinalCounts();
+  private final OrdinalCounts inKnown = new OrdinalCounts();
   private final TokenBuffer buffer = new TokenBuffer();
 
   /** The buckets are valid until the next call. */
@@ -82,15 +83,49 @@ public final class KeywordCounter {
 
   private void count(
       String name, TermField field, Matches.Part part, OrdinalCounts tally, SearchBudget budget) {
+    var key = new SmallFacet.Key(name, List.of());
+    KnownCounts known = part.known(key);
+    if (known == null) {
+      count(name, field, part, 1, tally, budget);
+      return;
+    }
+    KnownCounts.Tally all = known.find(key);
+    if (all == null) {
+      inKnown.start(field.size());
+      count(name, field, part, 1, inKnown, budget);
+      count(name, field, part.unmatched(), 1, inKnown, budget);
+      int size = inKnown.drain();
+      all =
+          known.add(
+              new KnownCounts.Tally(
+                  key, Arrays.copyOf(inKnown.numbers, size), Arrays.copyOf(inKnown.counts, size)));
+    }
+    for (int i = 0; i < all.numbers().length; i++) {
+      tally.add(all.numbers()[i], all.counts()[i]);
+    }
+    count(name, field, part.unmatched(), -1, tally, budget);
+  }
+
+  /** Adds {@code step} for each keyword of the part's slots. */
+  private void count(
+      String name,
+      TermField field,
+      Matches.Part part,
+      int step,
+      OrdinalCounts tally,
+      SearchBudget budget) {
+    if (part.size() == 0) {
+      return;
+    }
     var small = field.size() < SmallFacet.MOST_CODES ? joint.count(part, name, List.of()) : null;
     if (small != null) {
-      tally.addCounts(small.byCode(), small.facet().codes());
+      tally.addCounts(small.byCode(), small.facet().codes(), step);
       return;
     }
     boolean inverted = part.isMostOfSegment() && field.isNumberedInOrder();
-    add(field, inverted ? part.others() : part, inverted ? -1 : 1, tally, budget);
+    add(field, inverted ? part.others() : part, inverted ? -step : step, tally, budget);
     for (int number = 0; inverted && number < field.size(); number++) {
-      tally.add(number, field.listings(number));
+      tally.add(number, step * field.listings(number));
     }
   }
 

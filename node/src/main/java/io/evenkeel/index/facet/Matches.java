@@ -5,18 +5,21 @@ import static java.util.Objects.requireNonNull;
 import io.evenkeel.index.match.Clause;
 import io.evenkeel.index.match.Compiler;
 import io.evenkeel.index.match.Scratch;
+import io.evenkeel.index.segment.PackedSlots;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.SmallFacet;
 import io.evenkeel.query.plan.Node;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /** A set of listings, as a set of slots for each segment that has some. */
 public final class Matches {
+  private static final int FEWEST_WORTH_KNOWING = 256;
+
   /** One segment's matches. They are listed when a facet first asks. */
   static final class Part {
     private @Nullable Segment segment;
@@ -24,6 +27,9 @@ public final class Matches {
     private int size;
     private int[] slots = {};
     private @Nullable Part others;
+    private @Nullable KnownCounts known;
+    private @Nullable Part unmatched;
+    private boolean unmatchedListed;
     private boolean slotsListed;
     private boolean othersListed;
     private final List<JointCounter.Counted> counted = new ArrayList<>(0);
@@ -79,28 +85,67 @@ public final class Matches {
       return size >= 2 * words;
     }
 
-    /** All the segment's other slots, dead ones too, as a part that names no segment. */
+    /** All the segment's other slots, dead ones too. */
     Part others() {
-      Part rest = others != null ? others : new Part(new Slots(Segment.MAX_SLOTS));
-      others = rest;
       if (!othersListed) {
-        fill(rest.set, segment().size());
-        rest.set.andNot(set);
-        rest.size = segment().size() - size;
-        rest.slotsListed = false;
+        others = orNew(others);
+        others.set.setBelow(segment().size());
+        others.takeAllBut(this, segment().size());
         othersListed = true;
       }
-      return rest;
+      return requireNonNull(others);
     }
 
-    private static void fill(Slots set, int slots) {
-      int runs = Slots.runsOf(slots);
-      int last = (slots - 1) >>> 6;
-      Arrays.fill(set.words, 0, last, -1);
-      Arrays.fill(set.words, last, runs * Slots.WORDS, 0);
-      set.words[last] = -1L >>> -slots;
-      Arrays.fill(set.summaries, -1);
-      set.runs = 2 * set.summarise(runs - 1) - 1;
+    /** The counts of a set that it is most of, if they are known or can be kept. */
+    @Nullable KnownCounts known(SmallFacet.Key facet) {
+      return known != null && (known.hasRoom() || known.find(facet) != null) ? known : null;
+    }
+
+    /** The slots of that set which are not matches. */
+    Part unmatched() {
+      if (!unmatchedListed) {
+        PackedSlots all = requireNonNull(known).slots;
+        unmatched = orNew(unmatched);
+        all.copyTo(unmatched.set);
+        unmatched.takeAllBut(this, all.count());
+        unmatchedListed = true;
+      }
+      return requireNonNull(unmatched);
+    }
+
+    private static Part orNew(@Nullable Part part) {
+      return part != null ? part : new Part(new Slots(Segment.MAX_SLOTS));
+    }
+
+    /** Takes a part's slots out of its own set, which has them and is of that size. */
+    private void takeAllBut(Part part, int count) {
+      set.andNot(part.set);
+      start(part.segment(), set, count - part.size, null);
+    }
+
+    private void start(Segment of, Slots matches, int count, @Nullable KnownCounts counts) {
+      segment = of;
+      set = matches;
+      size = count;
+      known = counts;
+      slotsListed = false;
+      othersListed = false;
+      unmatchedListed = false;
+    }
+
+    /** A delta would stay on the heap for as long as the part is spare. */
+    private void end() {
+      segment = null;
+      known = null;
+      for (int i = 0; i < counted.size(); i++) {
+        counted.get(i).column = null;
+      }
+      if (others != null && others.segment != null) {
+        others.end();
+      }
+      if (unmatched != null && unmatched.segment != null) {
+        unmatched.end();
+      }
     }
   }
 
@@ -121,10 +166,7 @@ public final class Matches {
   public void clear() {
     while (!parts.isEmpty()) {
       Part part = parts.removeLast();
-      part.segment = null; // A delta would stay on the heap for as long as the part is spare.
-      for (int i = 0; i < part.counted.size(); i++) {
-        part.counted.get(i).column = null;
-      }
+      part.end();
       spare.add(part);
     }
     size = 0;
@@ -132,12 +174,15 @@ public final class Matches {
 
   /** Takes a segment's slots, which are that many, and must stay as they are. */
   public void add(Segment segment, Slots matches, int count) {
+    add(segment, matches, count, null);
+  }
+
+  /** The same for slots that are all in a set whose counts may be known. */
+  public void add(Segment segment, Slots matches, int count, @Nullable KnownCounts known) {
     Part part = spare.isEmpty() ? new Part(matches) : spare.removeLast();
-    part.segment = segment;
-    part.set = matches;
-    part.size = count;
-    part.slotsListed = false;
-    part.othersListed = false;
+    boolean helps =
+        known != null && count >= FEWEST_WORTH_KNOWING && count > known.slots.count() / 3 * 2;
+    part.start(segment, matches, count, helps ? known : null);
     parts.add(part);
     size += count;
   }

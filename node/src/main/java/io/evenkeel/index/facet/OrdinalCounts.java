@@ -68,11 +68,11 @@ final class OrdinalCounts {
     }
   }
 
-  /** Adds the counts of an array that is by number plus one. */
-  void addCounts(int[] more, int length) {
+  /** Adds {@code step} times the counts of an array that is by number plus one. */
+  void addCounts(int[] more, int length, int step) {
     crowded = true;
     for (int i = 1; i < length; i++) {
-      byNumber[i] += more[i];
+      byNumber[i] += step * more[i];
     }
   }
 

@@ -4,6 +4,7 @@ import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.NumberField;
+import io.evenkeel.index.segment.SmallFacet;
 import io.evenkeel.query.plan.AggPlan;
 import java.util.List;
 
@@ -17,9 +18,9 @@ final class RangeCounter {
   private final int[] counts;
   private final Scratch scratch;
 
-  private RangeCounter(List<AggPlan.Range> ranges, Scratch scratch) {
+  private RangeCounter(List<AggPlan.Range> ranges, int[] counts, Scratch scratch) {
     this.scratch = scratch;
-    counts = new int[ranges.size()];
+    this.counts = counts;
     mins = new long[counts.length];
     maxes = new long[counts.length];
     for (int i = 0; i < counts.length; i++) {
@@ -29,25 +30,55 @@ final class RangeCounter {
   }
 
   static int[] count(AggPlan.Ranges plan, Matches matches, JointCounter joint, Scratch scratch) {
-    var counter = new RangeCounter(plan.ranges(), scratch);
-    for (Matches.Part part : matches.parts()) {
-      var small = plan.ranges().isEmpty() ? null : joint.count(part, plan.field(), plan.ranges());
-      if (small != null) {
-        small.facet().addToRanges(small.byCode(), counter.counts);
+    int[] counts = new int[plan.ranges().size()];
+    var key = new SmallFacet.Key(plan.field(), plan.ranges());
+    for (Matches.Part part : counts.length == 0 ? List.<Matches.Part>of() : matches.parts()) {
+      KnownCounts known = part.known(key);
+      KnownCounts.Tally all = known == null ? null : known.find(key);
+      if (all != null) {
+        add(all.counts(), 1, counts);
+        add(count(key, part.unmatched(), joint, scratch), -1, counts);
         continue;
       }
-      NumberField field = part.segment().numbers(plan.field());
-      Bins bins = field == null ? null : field.bins();
-      if (bins != null && part.isMostOfSegment()) {
-        counter.addSegment(bins);
-        counter.addByBins(bins, part.others().slots(), part.others().size(), -1);
-      } else if (bins != null && part.size() > MATCHES_WORTH_BINS) {
-        counter.addByBins(bins, part.slots(), part.size(), 1);
-      } else if (field != null) {
-        counter.addByValues(field, part.slots(), part.size());
+      int[] own = count(key, part, joint, scratch);
+      add(own, 1, counts);
+      if (known != null) {
+        add(count(key, part.unmatched(), joint, scratch), 1, own);
+        known.add(new KnownCounts.Tally(key, new int[0], own));
       }
     }
-    return counter.counts;
+    return counts;
+  }
+
+  private static void add(int[] more, int step, int[] counts) {
+    for (int i = 0; i < counts.length; i++) {
+      counts[i] += step * more[i];
+    }
+  }
+
+  private static int[] count(
+      SmallFacet.Key key, Matches.Part part, JointCounter joint, Scratch scratch) {
+    int[] counts = new int[key.ranges().size()];
+    var small = part.size() == 0 ? null : joint.count(part, key.field(), key.ranges());
+    NumberField field = part.segment().numbers(key.field());
+    if (small != null) {
+      small.facet().addToRanges(small.byCode(), counts);
+    } else if (field != null && part.size() > 0) {
+      new RangeCounter(key.ranges(), counts, scratch).add(field, part);
+    }
+    return counts;
+  }
+
+  private void add(NumberField field, Matches.Part part) {
+    Bins bins = field.bins();
+    if (bins != null && part.isMostOfSegment()) {
+      addSegment(bins);
+      addByBins(bins, part.others().slots(), part.others().size(), -1);
+    } else if (bins != null && part.size() > MATCHES_WORTH_BINS) {
+      addByBins(bins, part.slots(), part.size(), 1);
+    } else {
+      addByValues(field, part.slots(), part.size());
+    }
   }
 
   private void addSegment(Bins bins) {

@@ -3,11 +3,13 @@ package io.evenkeel.index.kernel;
 import io.evenkeel.index.facet.Facets;
 import io.evenkeel.index.facet.KeywordCounter;
 import io.evenkeel.index.facet.Matches;
+import io.evenkeel.index.kernel.Recall.Found;
 import io.evenkeel.index.match.Clause;
 import io.evenkeel.index.match.Compiler;
 import io.evenkeel.index.match.Lookups;
 import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.rank.CursorFilter;
+import io.evenkeel.index.rank.KnownOrder;
 import io.evenkeel.index.rank.Ranking;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.ShownSegment;
@@ -39,9 +41,19 @@ public final class Kernel {
 
   /** Writes the total, the hits and the aggregations. It is quickest with the largest first. */
   public static void search(List<ShownSegment> segments, Plan plan, AnswerWriter out) {
+    search(segments, plan, null, out);
+  }
+
+  /** Gives the same answer, sooner if the query or its words have come before. */
+  public static void search(
+      List<ShownSegment> segments, Plan plan, @Nullable Reuse reuse, AnswerWriter out) {
     Kernel kernel = OWN.get();
     try {
-      kernel.run(segments, plan, out);
+      Recall recall = reuse == null || !plan.after().isEmpty() ? null : new Recall(reuse, plan);
+      kernel.run(segments, plan, recall, out);
+      if (recall != null) {
+        recall.end(segments.size());
+      }
     } finally {
       kernel.scratch.clear();
       kernel.matches.clear();
@@ -67,23 +79,33 @@ public final class Kernel {
 
   /** A search's answer as objects. */
   public static Partial search(List<ShownSegment> segments, Plan plan) {
+    return search(segments, plan, (Reuse) null);
+  }
+
+  public static Partial search(List<ShownSegment> segments, Plan plan, @Nullable Reuse reuse) {
     var out = new AnswerWriter(new Glossary());
     out.begin(plan);
     Plan sent = PlanCodec.decode(PlanCodec.encode(plan));
     expect(segments, List.of(sent));
-    search(segments, sent, out);
+    search(segments, sent, reuse, out);
     out.end();
     PackedAnswers answers = out.finish();
     return answers.read(answers.offsets(1)[0], plan);
   }
 
-  private void run(List<ShownSegment> segments, Plan plan, AnswerWriter out) {
+  private void run(
+      List<ShownSegment> segments, Plan plan, @Nullable Recall recall, AnswerWriter out) {
 
     var compiler = new Compiler(scratch);
+    // This comes first, since it may use a ranking of its own.
+    @Nullable Found[] known = new Found[segments.size()];
+    for (int i = 0; recall != null && i < known.length; i++) {
+      known[i] = recall.find(segments.get(i), compiler, scratch);
+    }
     Ranking ranking = plan.topN() == 0 ? null : new Ranking(plan, scratch);
     long total = 0;
     for (int i = 0; i < segments.size(); i++) {
-      total += search(segments.get(i), plan, compiler, ranking);
+      total += search(segments.get(i), plan, known[i], compiler, ranking);
     }
     out.total(total);
     if (ranking != null) {
@@ -94,31 +116,57 @@ public final class Kernel {
     }
   }
 
-  private int search(ShownSegment shown, Plan plan, Compiler compiler, @Nullable Ranking ranking) {
+  private int search(
+      ShownSegment shown,
+      Plan plan,
+      @Nullable Found recalled,
+      Compiler compiler,
+      @Nullable Ranking ranking) {
     Segment segment = shown.segment();
+    boolean scored = plan.scored() && ranking != null;
     Slots forFacets = plan.aggs().isEmpty() ? null : scratch.sets.take();
     var mark = scratch.mark();
-    Clause query = compiler.compile(plan.query(), segment, plan.scored() && ranking != null);
     Slots found = scratch.sets.take();
-    query.match(shown.slots(), found);
+    Clause query;
+    if (recalled == null) {
+      query = compiler.compile(plan.query(), segment, scored);
+      query.match(shown.slots(), found);
+    } else {
+      query = Clause.ALL;
+      recalled.known().slots.copyTo(found);
+      found.setAnd(found, shown.slots());
+      narrow(found, recalled.rest(), segment, compiler);
+    }
     int count = found.count();
     if (count > 0 && forFacets != null) {
       forFacets.set(found);
-      matches.add(segment, forFacets, count);
+      matches.add(segment, forFacets, count, recalled == null ? null : recalled.known().counts);
     }
-    Node postFilter = plan.postFilter();
-    if (count > 0 && postFilter != null) {
-      compiler.compile(postFilter, segment, false).match(found, found);
+    if (plan.postFilter() != null) {
+      narrow(found, plan.postFilter(), segment, compiler);
       count = found.count();
     }
-    if (count > 0 && postFilter instanceof Node.PastCursor && !plan.after().isEmpty()) {
+    if (count > 0 && plan.postFilter() instanceof Node.PastCursor && !plan.after().isEmpty()) {
       new CursorFilter(plan, segment, query, scratch).match(found, found);
       count = found.count();
     }
-    if (count > 0 && ranking != null) {
+    KnownOrder order = recalled == null ? null : recalled.known().order(plan);
+    if (count > 0
+        && ranking != null
+        && (order == null || !ranking.offerKnown(shown, order, found, count))) {
+      if (recalled != null && scored) {
+        query = compiler.compile(recalled.query(), segment, true);
+        query.match(found, found); // A clause scores only what it has matched.
+      }
       ranking.offer(shown, query, found, count);
     }
     scratch.release(mark);
     return count;
+  }
+
+  private static void narrow(Slots slots, @Nullable Node filter, Segment in, Compiler compiler) {
+    if (filter != null && !slots.isEmpty()) {
+      compiler.compile(filter, in, false).match(slots, slots);
+    }
   }
 }

@@ -1,7 +1,8 @@
 /**
  * Runs a search: matches it in each segment, ranks the matches, and counts them by facet.
  *
- * <p>It builds and caches nothing, so a search costs the same the first time that it is asked.
+ * <p>No answer is cached. But what a dear query comes to in a base, which never changes, is kept by
+ * {@link io.evenkeel.index.kernel.Reuse}, and narrowed to each search's own view.
  */
 @NullMarked
 package io.evenkeel.index.kernel;

@@ -23,7 +23,7 @@ public abstract class Clause {
   /** It rules nothing out, and only notes what is needed to score the matches. */
   static final float LAST = 5;
 
-  static final Clause ALL =
+  public static final Clause ALL =
       new Clause(0, 0) {
         @Override
         public void match(Slots in, Slots out) {

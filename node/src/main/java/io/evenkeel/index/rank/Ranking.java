@@ -57,15 +57,57 @@ public final class Ranking {
         new Contenders(top, collapsed ? 0 : plan.topN(), keys.getFirst().descending(), after);
   }
 
-  /** Considers the slots of a segment that the query has just matched. It uses the set up. */
-  public void offer(ShownSegment shown, Clause query, Slots matches, int count) {
+  /**
+   * The plan's hits among the slots that a query has just matched, which it uses up. Call it while
+   * the thread has no other ranking.
+   */
+  public static KnownOrder first(
+      Plan plan, ShownSegment shown, Clause query, Slots matches, Scratch scratch) {
+    var ranking = new Ranking(plan, scratch);
+    if (!matches.isEmpty()) {
+      ranking.offer(shown, query, matches, matches.count());
+    }
+    return ranking.top.order();
+  }
+
+  private Row.Source source(ShownSegment shown, Clause query) {
     List<Measure> measures = new ArrayList<>(keys.size());
     for (int i = 0; i < keys.size(); i++) {
       measures.add(Measure.of(keys.get(i), shown.segment(), query, scratch));
     }
-    var source = new Row.Source(shown, measures);
+    return new Row.Source(shown, measures);
+  }
+
+  /**
+   * Does what {@link #offer} does, for that many matches among slots whose first are known, unless
+   * too few of those are matches. It says whether it did. The plan must have no cursor.
+   */
+  public boolean offerKnown(ShownSegment shown, KnownOrder order, Slots matches, int count) {
+    int wanted = Math.min(count, plan.topN());
+    if (wanted > order.slots().length) {
+      return false;
+    }
+    int[] slots = new int[wanted];
+    float[] scores = new float[wanted];
+    int found = 0;
+    for (int i = 0; i < order.slots().length && found < wanted; i++) {
+      slots[found] = order.slots()[i];
+      scores[found] = order.scores()[i];
+      found += matches.has(slots[found]);
+    }
+    if (found == wanted) {
+      Row.Source source = source(shown, Clause.ALL);
+      contenders.offer(source, slots, scores, found);
+      contenders.settle(source);
+    }
+    return found == wanted;
+  }
+
+  /** Considers the slots of a segment that the query has just matched. It uses the set up. */
+  public void offer(ShownSegment shown, Clause query, Slots matches, int count) {
+    Row.Source source = source(shown, query);
     if (after != null) {
-      measures.getFirst().keepFrom(after, matches);
+      source.measures().getFirst().keepFrom(after, matches);
     }
     int mark = scratch.sets.mark();
     if (keys.getFirst() instanceof SortKey.Score(boolean descending) && descending) {

@@ -157,14 +157,30 @@ final class TopRows {
     return row.source.shown().segment().id(row.slot, buffer);
   }
 
-  /** Writes the rows in order, which uses them up. */
-  void write(AnswerWriter out) {
-
+  /** Puts the rows in order, after which they are no heap. */
+  private void sort() {
     for (int end = size - 1; end > 0; end--) {
       Row last = heap[end];
       heap[end] = heap[0];
       sink(last, 0, end);
     }
+  }
+
+  /** The rows of one segment in order, which uses them up. No key may have a text. */
+  KnownOrder order() {
+    sort();
+    int[] slots = new int[size];
+    float[] scores = new float[size];
+    for (int i = 0; i < size; i++) {
+      slots[i] = heap[i].slot;
+      scores[i] = heap[i].score;
+    }
+    return new KnownOrder(plan.sort(), plan.scored(), plan.topN(), slots, scores);
+  }
+
+  /** Writes the rows in order, which uses them up. */
+  void write(AnswerWriter out) {
+    sort();
     for (int i = 0; i < size; i++) {
       Row row = heap[i];
       if (!decidedByRank) {

@@ -5,6 +5,7 @@ import io.evenkeel.wire.Hashes;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public abstract class Segment {
   public static final int MAX_SLOTS = Long.SIZE * Slots.RUN;
 
   private static final int RECENT_BITS = 6;
+  private static final AtomicLong SERIALS = new AtomicLong();
 
   private record Named(String name, @Nullable TermField terms, @Nullable NumberField numbers) {}
 
@@ -22,6 +24,12 @@ public abstract class Segment {
   private final @Nullable Named[] recent = new Named[1 << RECENT_BITS];
 
   private final JointColumns jointColumns = new JointColumns();
+  private final long serial = SERIALS.incrementAndGet();
+
+  /** A number that no other segment of this process has, by which to name it without holding it. */
+  public final long serial() {
+    return serial;
+  }
 
   /** The number of slots. */
   public abstract int size();

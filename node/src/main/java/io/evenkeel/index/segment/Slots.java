@@ -136,6 +136,17 @@ public final class Slots {
     return Long.bitCount(summaries[run]) < limit && SlotVectors.count(words, 1L << run) < limit;
   }
 
+  /** Sets it to the first so many slots, of which there is at least one. */
+  public void setBelow(int slots) {
+    int used = runsOf(slots);
+    int last = (slots - 1) >>> 6;
+    Arrays.fill(words, 0, last, -1);
+    Arrays.fill(words, last, used * WORDS, 0);
+    words[last] = -1L >>> -slots;
+    Arrays.fill(summaries, -1);
+    runs = 2 * summarise(used - 1) - 1;
+  }
+
   public void set(Slots other) {
     copyRuns(other, other.runs);
     runs = other.runs;

@@ -55,6 +55,13 @@ public final class PlanCodec {
     return written(plan, _ -> {}).toByteArray();
   }
 
+  /** The bytes of a query of a plan that has been read. */
+  public static byte[] encode(Node query) {
+    var out = new ByteWriter(256);
+    writeNode(out, query);
+    return out.toByteArray();
+  }
+
   /** Throws a 400 if it is too large to send. The meter hears of the buffers that it takes. */
   public static ByteWriter written(Plan plan, LongConsumer meter) {
     try {

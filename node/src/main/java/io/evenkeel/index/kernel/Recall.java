@@ -1,0 +1,180 @@
+package io.evenkeel.index.kernel;
+
+import io.evenkeel.index.match.Clause;
+import io.evenkeel.index.match.Compiler;
+import io.evenkeel.index.match.Scratch;
+import io.evenkeel.index.rank.Ranking;
+import io.evenkeel.index.segment.PackedSlots;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.index.segment.Slots;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.PlanCodec;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.runtime.Platform;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search's dealings with {@link Reuse}. What may be known is its whole query, or else its
+ * <em>lead</em>: the words that it narrows by filters, which many more searches share.
+ */
+final class Recall {
+  /** A query is kept when it comes again after costing so much more than cheap searches do. */
+  private static final int KEEPING_MICROS = 64;
+
+  /** Keeping a query may double one search's time, which must not take it past its limit. */
+  private static final int LONGEST_MICROS = 200_000;
+
+  private static final int LONGEST_QUERY_BYTES = 2048;
+
+  /** The first so many are kept at least, where filters may leave only a part of them. */
+  private static final int WIDE_DEPTH = 48;
+
+  private static final int MOST_HITS = 128;
+
+  /** A query's matches. The search's are those of them that pass {@code rest}, if there is one. */
+  record Found(Node query, KnownMatches known, @Nullable Node rest) {}
+
+  private final Reuse reuse;
+  private final Plan plan;
+  private final Choice whole;
+  private final @Nullable Choice lead;
+  private final long startNanos = Platform.nanoTime();
+
+  private final class Choice {
+    final Node query;
+    final long fingerprint;
+    final int credit;
+    byte @Nullable [] bytes;
+    boolean used;
+    boolean kept;
+
+    Choice(Node query) {
+      this.query = query;
+      fingerprint = Fingerprints.of(query);
+      credit = fingerprint == Fingerprints.NONE ? 0 : reuse.repeats.credit(fingerprint);
+    }
+
+    @Nullable KnownMatches find(ShownSegment shown, Compiler compiler, Scratch scratch) {
+      if (credit == 0) {
+        return null;
+      }
+      byte[] key = bytes == null ? PlanCodec.encode(query) : bytes;
+      bytes = key;
+      Segment base = shown.segment();
+      KnownMatches known = reuse.find(base, fingerprint, key);
+      used |= known != null;
+      boolean wanted =
+          known == null
+              ? credit >= KEEPING_MICROS && key.length <= LONGEST_QUERY_BYTES
+              : lacksOrder(known);
+      // A view that shows little of a base, as a cover's does, would gain little.
+      return wanted && shown.slots().count() >= base.size() / 4 * 3
+          ? learn(known, key, shown, compiler, scratch)
+          : known;
+    }
+
+    private KnownMatches learn(
+        @Nullable KnownMatches before,
+        byte[] key,
+        ShownSegment shown,
+        Compiler compiler,
+        Scratch scratch) {
+      Segment base = shown.segment();
+      var mark = scratch.mark();
+      Clause clause = compiler.compile(query, base, plan.scored() && plan.topN() > 0);
+      Slots all = scratch.sets.take();
+      all.setBelow(base.size());
+      clause.match(all, all);
+      kept |= before == null;
+      KnownMatches known =
+          before == null ? reuse.keep(base, fingerprint, key, new PackedSlots(all)) : before;
+      if (lacksOrder(known)) {
+        int depth = Math.max(leastDepth(), all.isWide() ? WIDE_DEPTH : 0);
+        known.add(plan, Ranking.first(plan.withTopN(depth), shown, clause, all, scratch));
+      }
+      scratch.release(mark);
+      return known;
+    }
+
+    /** Keeping spends the credit, so that a query which the cache drops is not kept every time. */
+    void note(int micros) {
+      if (kept || (micros > LONGEST_MICROS && credit > 0)) {
+        reuse.repeats.set(fingerprint, 1);
+      } else if (used) {
+        reuse.repeats.add(fingerprint, KEEPING_MICROS);
+      } else if (fingerprint != Fingerprints.NONE && micros > 0 && micros <= LONGEST_MICROS) {
+        reuse.repeats.add(fingerprint, micros);
+      }
+    }
+  }
+
+  Recall(Reuse reuse, Plan plan) {
+    this.reuse = reuse;
+    this.plan = plan;
+    whole = new Choice(plan.query());
+    Node words = plan.query() instanceof Node.Bool bool ? leadOf(bool) : null;
+    lead = words == null ? null : new Choice(words);
+  }
+
+  /** The clause that gives all the scores, unless a radius leaves too little for it to matter. */
+  private @Nullable Node leadOf(Node.Bool bool) {
+    if (!bool.should().isEmpty() || bool.minimumShould() > 0 || bool.must().size() > 1) {
+      return null;
+    }
+    for (int i = 0; i < bool.filter().size(); i++) {
+      if (bool.filter().get(i) instanceof Node.Distance) {
+        return null;
+      }
+    }
+    if (!bool.must().isEmpty()) {
+      return bool.must().getFirst();
+    }
+    Node first = bool.filter().getFirst();
+    return plan.scored() || first instanceof Node.NumberRange ? null : first;
+  }
+
+  private Node besideLead() {
+    var bool = (Node.Bool) plan.query();
+    List<Node> filters = bool.filter().subList(1 - bool.must().size(), bool.filter().size());
+    return new Node.Bool(List.of(Node.ALL), List.of(), filters, bool.mustNot(), 0);
+  }
+
+  /** What is known of the search in a segment, which it may work out now. */
+  @Nullable Found find(ShownSegment shown, Compiler compiler, Scratch scratch) {
+    if ((whole.credit == 0 && (lead == null || lead.credit == 0)) || shown.segment().isGrowing()) {
+      return null;
+    }
+    KnownMatches known = whole.find(shown, compiler, scratch);
+    if (known != null) {
+      return new Found(whole.query, known, null);
+    }
+    known = lead == null ? null : lead.find(shown, compiler, scratch);
+    return lead == null || known == null ? null : new Found(lead.query, known, besideLead());
+  }
+
+  private int leastDepth() {
+    return plan.topN() + plan.topN() / 2 + 4;
+  }
+
+  /** Only the orders that many searches share are kept. */
+  private boolean lacksOrder(KnownMatches known) {
+    return plan.topN() > 0
+        && plan.topN() <= MOST_HITS
+        && known.wants(plan, leastDepth())
+        && plan.sort().stream()
+            .allMatch(key -> key instanceof SortKey.Score || key instanceof SortKey.Numeric);
+  }
+
+  /** Credits the query with the time that the search has taken over so many segments. */
+  void end(int segments) {
+    long each = (Platform.nanoTime() - startNanos) / 1000 / Math.max(1, segments - 1);
+    int micros = (int) Math.min(Integer.MAX_VALUE, each - reuse.cheapMicros);
+    whole.note(micros);
+    if (lead != null && !whole.used && !whole.kept) {
+      lead.note(micros);
+    }
+  }
+}
