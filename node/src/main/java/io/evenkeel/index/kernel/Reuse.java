@@ -25,7 +25,10 @@ public final class Reuse {
   private record Key(long base, long fingerprint, byte[] query) {
     @Override
     public boolean equals(Object other) {
-      return other instanceof Key key && key.base == base && Arrays.equals(key.query, query);
+      return other instanceof Key key
+          && key.base == base
+          && key.fingerprint == fingerprint
+          && Arrays.equals(key.query, query);
     }
 
     @Override
