@@ -1,5 +1,9 @@
 package io.evenkeel.sim.scale;
 
+import static java.util.Map.entry;
+
+import java.util.Map;
+
 /**
  * Every cost and delay that the scale simulator assumes, in microseconds. "The run" is that of 288
  * servers on virtual machines, and "the profile" that of writes on six servers. Both are in
@@ -30,10 +34,10 @@ public enum Cost {
   SEARCH(48, 36),
   /** Opening a view for a frame, with cold caches. Fitted: framing took 0.17 cores in the run. */
   FRAME(400, 300),
-  /** What covering adds to a plan, in hundredths of {@link #SEARCH}. From journal/forecast.md. */
-  COVER_PERCENT(25),
-  /** What each covered share adds to that. From journal/forecast.md. */
-  COVERED_SHARE_PERCENT(4),
+  /** Each standby shelf that a plan reads, in hundredths of {@link #SEARCH}. Measured. */
+  COVER_PERCENT(40),
+  /** What each covered share adds to that. Measured. */
+  COVERED_SHARE_PERCENT(5),
   /** Adding one copy of a listing to a delta. The profile: 152 µs for three. */
   INDEX_LISTING(51),
   /** Folding it, in the background. The profile: 283 µs for three. */
@@ -67,6 +71,18 @@ public enum Cost {
   STALL(10_000),
   /** Not CPU: the mean time between those stops. From journal/forecast.md. */
   STALL_GAP(2_000_000, 400_000),
+  /** The deviation of the logarithm of a machine's number of stalls, in hundredths. */
+  STALL_SPREAD_PERCENT(0),
+  /** Not CPU: the mean length of a second, rarer kind of stop, such as a collector's. */
+  PAUSE(0),
+  /** Not CPU: the mean time between those. */
+  PAUSE_GAP(2_000_000),
+  /** Not CPU: the mean length of a <em>slow spell</em>, as when a neighbour on the host is busy. */
+  SPELL(0),
+  /** Not CPU: the mean time between a machine's slow spells. */
+  SPELL_GAP(50_000_000),
+  /** How many times as long everything takes in one. */
+  SPELL_TIMES(2.2),
   /** The deviation of machines' speeds, in hundredths. Fitted to the run. */
   SPEED_SPREAD_PERCENT(14),
 
@@ -76,8 +92,33 @@ public enum Cost {
   /** How many times as long a slow machine takes over everything. */
   SLOW_MACHINE_TIMES(2),
 
-  /** How many times as often it stalls. */
+  /** The same for a second machine among as many, which stalls no more than usual. */
+  NEXT_SLOWEST_TIMES(1),
+
+  /** How many times as often a slow machine stalls. */
   SLOW_MACHINE_STALLS(6);
+
+  /**
+   * What {@code --traced} changes in the second figures. Speeds, stalls and spells are those of
+   * traces from 48 virtual machines, and the rest is fitted to searches on them: see
+   * journal/fitting-the-simulator.md.
+   */
+  static final Map<Cost, Double> TRACED =
+      Map.ofEntries(
+          entry(WIRE, 900.0),
+          entry(STOLEN, 0.0),
+          entry(SPEED_SPREAD_PERCENT, 13.0),
+          entry(MACHINES_PER_SLOW, 48.0),
+          entry(SLOW_MACHINE_TIMES, 2.5),
+          entry(NEXT_SLOWEST_TIMES, 1.7),
+          entry(SLOW_MACHINE_STALLS, 2.0),
+          entry(STALL, 4_000.0),
+          entry(STALL_GAP, 100_000.0),
+          entry(STALL_SPREAD_PERCENT, 70.0),
+          entry(PAUSE, 10_000.0),
+          entry(SPELL, 800_000.0),
+          entry(SEARCH, 20.0),
+          entry(DISK_GET, 20.0));
 
   final double usual;
   final double uneven;

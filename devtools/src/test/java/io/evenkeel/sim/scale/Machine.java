@@ -3,17 +3,23 @@ package io.evenkeel.sim.scale;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
  * Cores that its processes' threads share. As under Linux, a free core goes to the thread that has
- * had least of one, for a time slice at most. Its speed is its own, and now and then it stalls.
+ * had least of one, for a time slice at most. Its speed is its own. Now and then it stalls, or has a slow spell.
  */
 final class Machine {
+  enum Kind {
+    USUAL,
+    SLOW,
+    NEXT_SLOWEST
+  }
+
   final String name;
   final String zone;
   final Scheduler scheduler;
-  final double slowness;
 
   /** Every packet to or from another machine passes through one of these threads. */
   final List<Pool> tunnel = new ArrayList<>();
@@ -27,10 +33,11 @@ final class Machine {
   private long busyNanos;
   private long stalledUntilNanos;
   private long fairNanos;
-  private final double stallsPerGap;
+  private final double usualSlowness;
+  private long spellUntilNanos;
 
   Machine(Scheduler scheduler, String name, String zone, int cores, RandomGenerator random) {
-    this(scheduler, name, zone, cores, false, random);
+    this(scheduler, name, zone, cores, Kind.USUAL, random);
   }
 
   Machine(
@@ -38,7 +45,7 @@ final class Machine {
       String name,
       String zone,
       int cores,
-      boolean slow,
+      Kind kind,
       RandomGenerator random) {
     this.scheduler = scheduler;
     this.name = name;
@@ -52,15 +59,36 @@ final class Machine {
           freeCores = cores;
           fillCores();
         });
-    slowness =
-        StrictMath.exp(scheduler.value(Cost.SPEED_SPREAD_PERCENT) / 100 * random.nextGaussian())
-            * (slow ? scheduler.value(Cost.SLOW_MACHINE_TIMES) : 1)
-            / (1 - scheduler.nanos(Cost.STOLEN) / 1e9);
-    stallsPerGap = slow ? scheduler.value(Cost.SLOW_MACHINE_STALLS) : 1;
+    double times =
+        switch (kind) {
+          case USUAL -> spread(Cost.SPEED_SPREAD_PERCENT);
+          case SLOW -> scheduler.value(Cost.SLOW_MACHINE_TIMES);
+          case NEXT_SLOWEST -> scheduler.value(Cost.NEXT_SLOWEST_TIMES);
+        };
+    usualSlowness = times / (1 - scheduler.nanos(Cost.STOLEN) / 1e9);
     while (tunnel.size() < scheduler.value(Cost.TUNNEL_THREADS)) {
       tunnel.add(new Pool(this, 1, Pool.USUAL));
     }
-    stallLater();
+    double stalls =
+        kind == Kind.SLOW
+            ? scheduler.value(Cost.SLOW_MACHINE_STALLS)
+            : spread(Cost.STALL_SPREAD_PERCENT);
+    recur(Cost.STALL, scheduler.nanos(Cost.STALL_GAP) / stalls, this::stall);
+    recur(Cost.PAUSE, scheduler.nanos(Cost.PAUSE_GAP), this::stall);
+    recur(
+        Cost.SPELL,
+        scheduler.nanos(Cost.SPELL_GAP),
+        nanos -> spellUntilNanos = scheduler.nowNanos() + nanos);
+  }
+
+  private double spread(Cost percent) {
+    return StrictMath.exp(scheduler.value(percent) / 100 * random.nextGaussian());
+  }
+
+  /** How many times as long as on a usual machine a task takes that begins now. */
+  double slowness() {
+    boolean inSpell = scheduler.nowNanos() < spellUntilNanos;
+    return usualSlowness * (inSpell ? scheduler.value(Cost.SPELL_TIMES) : 1);
   }
 
   Pool tunnelTo(Machine other) {
@@ -88,15 +116,21 @@ final class Machine {
     };
   }
 
-  private void stallLater() {
-    scheduler.after(
-        (long) (random.nextExponential() * scheduler.nanos(Cost.STALL_GAP) / stallsPerGap),
-        () -> {
-          long nanos =
-              (long) (random.nextExponential() * scheduler.nanos(Cost.STALL) * scheduler.starved);
-          stalledUntilNanos = scheduler.nowNanos() + nanos;
-          stallLater();
-        });
+  /** Begins something of that mean length at random moments, unless the length is 0. */
+  private void recur(Cost length, double gapNanos, LongConsumer begin) {
+    if (scheduler.nanos(length) > 0) {
+      scheduler.after(
+          (long) (random.nextExponential() * gapNanos),
+          () -> {
+            begin.accept((long) (random.nextExponential() * scheduler.nanos(length)));
+            recur(length, gapNanos, begin);
+          });
+    }
+  }
+
+  private void stall(long nanos) {
+    stalledUntilNanos =
+        Math.max(stalledUntilNanos, scheduler.nowNanos() + nanos * scheduler.starved);
   }
 
   /** A thread that has slept goes ahead of busy ones, but has saved up no more than one slice. */

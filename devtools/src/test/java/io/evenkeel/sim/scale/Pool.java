@@ -59,7 +59,7 @@ final class Pool implements Executor {
     if (!idle.isEmpty() && !tasks.isEmpty()) {
       Worker thread = idle.pop();
       thread.next = tasks.remove();
-      thread.owedNanos = (long) (machine.slowness * scheduler.nanos(Cost.WAKE_UP));
+      thread.owedNanos = (long) (machine.slowness() * scheduler.nanos(Cost.WAKE_UP));
       machine.wake(thread);
     }
   }
@@ -76,7 +76,7 @@ final class Pool implements Executor {
     /** Returns for how long it keeps the core. */
     long beginSlice(long mostNanos) {
       if (next != null) {
-        owedNanos += scheduler.run(next, machine.slowness, effects);
+        owedNanos += scheduler.run(next, machine.slowness(), effects);
         next = null;
       }
       long nanos = Math.min(owedNanos, mostNanos);

@@ -164,8 +164,14 @@ final class ScaleCluster {
 
   private Machine newMachine(String name, String zone, int cores) {
     int perSlow = (int) scheduler.value(Cost.MACHINES_PER_SLOW);
-    boolean slow = perSlow > 0 && machines++ % perSlow == perSlow / 4;
-    return new Machine(scheduler, name, zone, cores, slow, random.split());
+    Machine.Kind kind = Machine.Kind.USUAL;
+    if (perSlow > 0 && machines % perSlow == perSlow / 4) {
+      kind = Machine.Kind.SLOW;
+    } else if (perSlow > 0 && machines % perSlow == 3 * perSlow / 4) {
+      kind = Machine.Kind.NEXT_SLOWEST;
+    }
+    machines++;
+    return new Machine(scheduler, name, zone, cores, kind, random.split());
   }
 
   private void startCoordinator(int number) {

@@ -112,6 +112,9 @@ final class Settings {
   @Option(names = "--uneven", description = "Costs fitted to virtual machines, some of them slow.")
   boolean uneven;
 
+  @Option(names = "--traced", description = "Costs fitted to traces of 48 such machines.")
+  boolean traced;
+
   @Option(names = "--facet-values", description = "The most values that a facet's field has.")
   int facetValues;
 
@@ -127,8 +130,10 @@ final class Settings {
   Map<Cost, Double> allCosts() {
     var all = new EnumMap<Cost, Double>(Cost.class);
     for (Cost cost : Cost.values()) {
-      all.put(cost, costs.getOrDefault(cost, uneven ? cost.uneven : cost.usual));
+      all.put(cost, uneven || traced ? cost.uneven : cost.usual);
     }
+    all.putAll(traced ? Cost.TRACED : Map.of());
+    all.putAll(costs);
     return all;
   }
 

@@ -22,15 +22,22 @@ record StandInKernel(
   /** The deviation of the logarithm of a frame's speed. */
   private static final double FRAME_SPREAD = 0.3;
 
+  private static final int STANDBY_SHELVES = 4;
+
   @Override
   public Snapshot open(long indexId, ClusterMap asOf, List<Share> shares) {
     scheduler.charge(Cost.FRAME, 1);
     long covered = shares.stream().filter(share -> share.owner() != self).count();
-    double covering = scheduler.value(Cost.COVER_PERCENT) / 100;
-    double searches = covered < shares.size() ? 1 : covering;
-    if (covered > 0) {
-      searches += covering + covered * scheduler.value(Cost.COVERED_SHARE_PERCENT) / 100;
-    }
+    long shelves =
+        shares.stream()
+            .filter(share -> share.owner() != self)
+            .map(share -> share.owner() % STANDBY_SHELVES)
+            .distinct()
+            .count();
+    double searches =
+        (covered < shares.size() ? 1 : 0)
+            + shelves * scheduler.value(Cost.COVER_PERCENT) / 100
+            + covered * scheduler.value(Cost.COVERED_SHARE_PERCENT) / 100;
     double luck = StrictMath.exp(FRAME_SPREAD * (random.nextGaussian() - FRAME_SPREAD / 2));
     return new Opened(this, shares, searches * luck);
   }
