@@ -6,7 +6,7 @@ import io.evenkeel.runtime.Rate;
 /**
  * Measures a server's {@linkplain Load#capacity capacity} in one lane. Thread-safe.
  *
- * <p>A thread counts as busy from when there is a frame for it, by the clock and not by its CPU
+ * <p>A thread counts as busy from when there is a task for it, by the clock and not by its CPU
  * time. So whatever else takes the machine's cores lowers the capacity too.
  */
 final class CapacityMeter {
@@ -16,7 +16,7 @@ final class CapacityMeter {
   private final Rate busySeconds;
   private final Rate latelyBusySeconds;
   private final double windowSeconds;
-  private int frames;
+  private int tasks;
   private long changedAtNanos;
 
   CapacityMeter(Clock clock, Lane lane, int threads) {
@@ -30,12 +30,16 @@ final class CapacityMeter {
   }
 
   synchronized void queued() {
-    changeFrames(1);
+    changeTasks(1);
   }
 
-  /** Notes the end of a frame that was queued. One that was dropped has answered no searches. */
-  synchronized void ended(double searches) {
-    changeFrames(-1);
+  /** Notes that a thread has nothing more to do for what was queued. */
+  synchronized void ended() {
+    changeTasks(-1);
+  }
+
+  synchronized void answered(double searches) {
+    changeTasks(0);
     answered.add(changedAtNanos, searches);
   }
 
@@ -51,7 +55,7 @@ final class CapacityMeter {
   }
 
   synchronized int idleThreads() {
-    return Math.max(0, threads - frames);
+    return Math.max(0, threads - tasks);
   }
 
   /** This follows a change sooner than the capacity does. */
@@ -60,13 +64,13 @@ final class CapacityMeter {
   }
 
   /** The start of a long stretch, such as a pause, has faded by its end, as the answers have. */
-  private void changeFrames(int by) {
+  private void changeTasks(int by) {
     long now = clock.nowNanos();
     double seconds =
         -windowSeconds * StrictMath.expm1((changedAtNanos - now) / 1e9 / windowSeconds);
-    busySeconds.add(now, seconds * Math.min(frames, threads) / threads);
-    latelyBusySeconds.add(now, seconds * Math.min(frames, threads));
+    busySeconds.add(now, seconds * Math.min(tasks, threads) / threads);
+    latelyBusySeconds.add(now, seconds * Math.min(tasks, threads));
     changedAtNanos = now;
-    frames += by;
+    tasks += by;
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerRoom;
@@ -8,128 +9,221 @@ import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Platform;
-import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one frame's plans on a snapshot. A long frame is cut into pieces for the threads that are
- * idle, and the frame's own thread takes any piece that no other has begun.
+ * Runs one frame's plans on a snapshot, in order of their likeness. Each thread that joins takes a
+ * <em>piece</em> of a few plans at a time, and the last to leave puts the answers together.
+ * Thread-safe.
  */
-final class FrameRun implements AutoCloseable {
+final class FrameRun {
   private static final Logger LOG = LoggerFactory.getLogger(FrameRun.class);
 
-  /** A thread takes as long to warm its caches as to run about 15 plans. */
-  static final int LEAST_PLANS_IN_PIECE = 200;
+  /** Slow plans go in smaller pieces, so that the threads end together. */
+  private static final double PIECE_NANOS = 1_000_000;
 
-  private final ShareIndex.Snapshot snapshot;
+  /** A frame's first plans meet cold caches, so the lane's usual time counts as so many more. */
+  private static final int USUAL_PLANS = 64;
+
+  /** What a run is to search, for as long as its answers are {@code wanted}. */
+  record Task(ShareIndex.Snapshot snapshot, byte[] packedJobs, int owners, BooleanSupplier wanted) {}
+
+  /**
+   * @param cpuNanos that of all the threads
+   * @param longestCpuNanos that of the one which did most
+   */
+  record Result(PackedAnswers answers, int searches, long cpuNanos, long longestCpuNanos) {}
+
+  private final Task task;
   private final Glossary glossary;
   private final AnswerRoom room;
   private final FrameQueue queue;
-  private final List<Piece> pieces = new ArrayList<>(1);
+  private final double usualNanos;
 
-  FrameRun(ShareIndex.Snapshot snapshot, Glossary glossary, AnswerRoom room, FrameQueue queue) {
-    this.snapshot = snapshot;
+  /** In the order of running, each job's likeness above its offset. */
+  private final long[] jobs;
+
+  private final List<Part> parts = new ArrayList<>(1);
+  private final CompletableFuture<@Nullable Result> result = new CompletableFuture<>();
+  private int taken;
+  private int working;
+  private double planNanos;
+  private boolean dropped;
+  private @Nullable Throwable failure;
+
+  private FrameRun(Task task, Glossary glossary, AnswerRoom room, FrameQueue queue) {
+    this.task = task;
     this.glossary = glossary;
     this.room = room;
     this.queue = queue;
+    usualNanos = queue.usualPlanNanos();
+    planNanos = usualNanos;
+    jobs = PackedJob.list(task.packedJobs);
+    Arrays.sort(jobs);
   }
 
   /**
-   * Answers some jobs over the shares of that many owners. Returns null as soon as the answers are
-   * not wanted. However it ends, no thread reads the snapshot afterwards. Call it once.
+   * Call it on one of the queue's threads. It gives null as soon as the answers are not wanted.
+   * However it ends, no thread reads the snapshot afterwards.
    */
-  @Nullable PackedAnswers answer(byte[] packedJobs, int owners, BooleanSupplier wanted) {
-    long[] jobs = PackedJob.list(packedJobs);
-    int count = Math.clamp(jobs.length / LEAST_PLANS_IN_PIECE, 1, 1 + queue.idleThreads());
-    for (int i = 0; i < count; i++) {
-      long[] some =
-          Arrays.copyOfRange(jobs, i * jobs.length / count, (i + 1) * jobs.length / count);
-      pieces.add(new Piece(new PlanReader(packedJobs, some, snapshot::expect), owners, wanted));
-    }
-    try {
-      pieces.subList(1, pieces.size()).forEach(queue::help);
-    } finally {
-      pieces.forEach(Piece::run);
-      pieces.forEach(piece -> piece.answers.exceptionally(_ -> null).join());
-    }
-    return pieces.size() == 1 ? pieces.getFirst().answers.join() : joined();
+  static CompletableFuture<@Nullable Result> begin(
+      Task task, Glossary glossary, AnswerRoom room, FrameQueue queue) {
+    var run = new FrameRun(task, glossary, room, queue);
+    queue.begin(run);
+    return run.result;
   }
 
-  private @Nullable PackedAnswers joined() {
-    var all = new ByteArrayOutputStream();
-    for (Piece piece : pieces) {
-      PackedAnswers answers = piece.answers.join();
-      if (answers == null) {
+  synchronized boolean isAllTaken() {
+    return taken == jobs.length && !parts.isEmpty();
+  }
+
+  /** Adds a thread if it is the first, or if each would then have that much work. */
+  synchronized @Nullable Part join(long leastNanos) {
+    if (!parts.isEmpty() && (jobs.length - taken) * planNanos / (working + 1) < leastNanos) {
+      return null;
+    }
+    parts.add(new Part());
+    working++;
+    return parts.getLast();
+  }
+
+  /** Gives a part the next piece, which is empty if there is none, and calls help for the rest. */
+  private long[] take(Part part) {
+    long[] piece;
+    int left;
+    int threads;
+    double nanos = (USUAL_PLANS * usualNanos + part.cpuNanos) / (USUAL_PLANS + part.ran.size());
+    int size = Math.clamp((long) (PIECE_NANOS / Math.max(1, nanos)), 1, PlanReader.AT_A_TIME);
+    synchronized (this) {
+      planNanos = nanos;
+      piece = Arrays.copyOfRange(jobs, taken, Math.min(jobs.length, taken + size));
+      taken += piece.length;
+      left = jobs.length - taken;
+      threads = working;
+    }
+    if (left > 0) {
+      queue.callHelp(threads, Math.ceilDiv(left, size), (left + piece.length) * nanos);
+    }
+    return piece;
+  }
+
+  /** Ends the run early: with that failure, or else with no answers. */
+  private synchronized void stop(@Nullable Throwable why) {
+    taken = jobs.length;
+    dropped = true;
+    failure = failure == null ? why : failure;
+  }
+
+  private void leave() {
+    synchronized (this) {
+      if (--working > 0) {
+        return;
+      }
+    }
+    if (failure != null) {
+      giveRoomBack();
+      result.completeExceptionally(failure);
+    } else {
+      var _ = result.completeAsync(this::joined, Runnable::run);
+    }
+  }
+
+  private void giveRoomBack() {
+    parts.forEach(part -> part.writer.close());
+  }
+
+  private @Nullable Result joined() {
+    try {
+      if (dropped) {
         return null;
       }
-      all.writeBytes(answers.bytes());
+      long cpuNanos = 0;
+      long longestNanos = 0;
+      for (Part part : parts) {
+        cpuNanos += part.cpuNanos;
+        longestNanos = Math.max(longestNanos, part.cpuNanos);
+      }
+      queue.notePlans(jobs.length, cpuNanos);
+      return new Result(inOrderOfJobs(), jobs.length, cpuNanos, longestNanos);
+    } finally {
+      giveRoomBack();
     }
-    return new PackedAnswers(all.toByteArray(), glossary);
   }
 
-  int searches() {
-    return pieces.stream().mapToInt(piece -> piece.searches).sum();
+  private PackedAnswers inOrderOfJobs() {
+    // Each job's offset in the frame, above the answer's number among those of all parts.
+    long[] order = new long[jobs.length];
+    var answers = new ByteBuffer[jobs.length];
+    int number = 0;
+    int bytes = 0;
+    for (Part part : parts) {
+      PackedAnswers its = part.writer.finish();
+      int[] offsets = its.offsets(part.ran.size());
+      for (int i = 0; i < part.ran.size(); i++, number++) {
+        order[number] = (long) part.ran.get(i) << Integer.SIZE | number;
+        answers[number] = ByteBuffer.wrap(its.bytes(), offsets[i], offsets[i + 1] - offsets[i]);
+      }
+      bytes += its.bytes().length;
+    }
+    Arrays.sort(order);
+    var all = ByteBuffer.allocate(bytes);
+    for (long each : order) {
+      all.put(answers[(int) each]);
+    }
+    return new PackedAnswers(all.array(), glossary);
   }
 
-  long cpuNanos() {
-    return pieces.stream().mapToLong(piece -> piece.cpuNanos).sum();
-  }
-
-  /** Gives the answers' room back. */
-  @Override
-  public void close() {
-    pieces.forEach(piece -> piece.writer.close());
-  }
-
-  private final class Piece implements Runnable {
-    private final PlanReader plans;
-    private final int owners;
-    private final BooleanSupplier wanted;
+  /** What one thread does of the run. */
+  final class Part {
     private final AnswerWriter writer = new AnswerWriter(glossary, room);
-    private final AtomicBoolean begun = new AtomicBoolean();
-    private final CompletableFuture<@Nullable PackedAnswers> answers = new CompletableFuture<>();
-    private int searches;
+
+    /** The offsets of the jobs that it has answered. */
+    private final IntArrayList ran = new IntArrayList();
+
     private long cpuNanos;
 
-    Piece(PlanReader plans, int owners, BooleanSupplier wanted) {
-      this.plans = plans;
-      this.owners = owners;
-      this.wanted = wanted;
-    }
-
-    @Override
-    public void run() {
-      if (!begun.getAndSet(true)) {
-        var _ = answers.completeAsync(this::answer, Runnable::run);
+    /** Answers a piece. If there is none it leaves the run, and returns false. */
+    boolean step() {
+      try {
+        long[] piece = take(this);
+        if (piece.length > 0) {
+          answer(piece);
+          return true;
+        }
+      } catch (RuntimeException | Error fault) {
+        stop(fault);
       }
+      leave();
+      return false;
     }
 
-    private @Nullable PackedAnswers answer() {
+    private void answer(long[] piece) {
       long startCpuNanos = Platform.threadCpuNanos();
-      try (plans) {
-        for (; plans.hasNext(); searches++) {
-          if (!wanted.getAsBoolean()) {
-            return null;
+      try (var plans = new PlanReader(task.packedJobs, piece, task.snapshot::expect)) {
+        for (long job : piece) {
+          if (!task.wanted.getAsBoolean()) {
+            stop(null);
+            return;
           }
-          answerNext();
+          answerNext(plans);
+          ran.add((int) job);
         }
       }
-      cpuNanos = Platform.threadCpuNanos() - startCpuNanos;
-      return plans.inOrderOfJobs(writer.finish());
+      cpuNanos += Platform.threadCpuNanos() - startCpuNanos;
     }
 
-    private void answerNext() {
+    private void answerNext(PlanReader plans) {
       try {
-        search(plans.next(), owners, writer);
+        search(plans.next(), task.owners, writer);
       } catch (ApiException noRoom) {
         writer.begin(Plan.of(Node.NONE, 0));
         writer.fail(noRoom);
@@ -142,7 +236,7 @@ final class FrameRun implements AutoCloseable {
     Plan plan = owners == 1 ? asked : asked.forOwners(owners);
     writer.begin(plan);
     try {
-      snapshot.search(plan, writer);
+      task.snapshot.search(plan, writer);
       writer.end();
     } catch (ApiException failure) {
       if (!plan.equals(asked)) {

@@ -1,7 +1,6 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.runtime.Clock;
-import io.evenkeel.runtime.Platform;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.EnumMap;
@@ -18,11 +17,11 @@ final class FrameTimes {
     EDITS,
     /** Waiting for a search thread. */
     QUEUE,
-    /** The search thread's own CPU. */
+    /** The CPU time of the search thread that did most of it. */
     SEARCHING,
     /** The collector's pauses, while it was being searched. */
     COLLECTOR,
-    /** The rest of the search thread's time, in which it waited for a core or a page. */
+    /** The rest of its time while open: waits for a core or a page, and help for older frames. */
     CORE
   }
 
@@ -33,7 +32,7 @@ final class FrameTimes {
   private final Map<Cause, Long> nanos = new EnumMap<>(Cause.class);
   private final long arrivedNanos;
   private long markNanos;
-  private long cpuBeforeNanos;
+  private long searchedNanos;
   private long pausedBeforeNanos;
 
   FrameTimes(Clock clock) {
@@ -47,17 +46,20 @@ final class FrameTimes {
     nanos.merge(cause, lap(), Long::sum);
   }
 
-  /** Call it on the search thread, as {@link #searchEnded} too. */
   void searchBegan() {
     waitedFor(Cause.QUEUE);
-    cpuBeforeNanos = Platform.threadCpuNanos();
     pausedBeforeNanos = pausedNanos();
+  }
+
+  void searched(long cpuNanos) {
+    searchedNanos += cpuNanos;
   }
 
   void searchEnded() {
     long all = lap();
-    long cpu = Math.min(all, Platform.threadCpuNanos() - cpuBeforeNanos);
+    long cpu = Math.min(all, searchedNanos);
     long paused = Math.min(all - cpu, pausedNanos() - pausedBeforeNanos);
+    searchedNanos = 0;
     nanos.merge(Cause.SEARCHING, cpu, Long::sum);
     nanos.merge(Cause.COLLECTOR, paused, Long::sum);
     nanos.merge(Cause.CORE, all - cpu - paused, Long::sum);

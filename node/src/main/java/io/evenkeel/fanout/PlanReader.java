@@ -3,24 +3,21 @@ package io.evenkeel.fanout;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.query.result.AnswerRoom;
-import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.wire.ByteReader;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Decodes a frame's plans several at a time, in order of their likeness. A search pushes the
+ * Decodes some of a frame's plans, several at a time. A search pushes the
  * decoder out of the processor's caches, so decoding one plan between two searches is several times
  * slower than in a loop. Large plans take room of the heap until the next are decoded.
  */
 final class PlanReader implements AutoCloseable {
   /** Few enough that what was fetched for the last is still in the cache when its turn comes. */
-  private static final int AT_A_TIME = 8;
+  static final int AT_A_TIME = 8;
 
   /** Plans that are longer than this together are decoded apart. */
   private static final int BYTES_AT_A_TIME = 32 << 10;
@@ -35,9 +32,6 @@ final class PlanReader implements AutoCloseable {
 
   /** As {@link PackedJob#list} gives them. */
   private final long[] jobs;
-
-  /** In the order of running, each job's likeness above its index. */
-  private final long[] order;
 
   private final ArrayDeque<Plan> decoded = new ArrayDeque<>(AT_A_TIME);
   private final Consumer<List<Plan>> coming;
@@ -55,13 +49,6 @@ final class PlanReader implements AutoCloseable {
     this.jobs = jobs;
     this.coming = coming;
     in = new ByteReader(frame);
-    order = new long[jobs.length];
-    Arrays.setAll(order, index -> (jobs[index] & -1L << Integer.SIZE) | index);
-    Arrays.sort(order);
-  }
-
-  boolean hasNext() {
-    return read < order.length || !decoded.isEmpty();
   }
 
   /** Throws a 400 or a 429 in the place of a plan that there is no room for. */
@@ -76,8 +63,8 @@ final class PlanReader implements AutoCloseable {
   private void decodeSome() {
     close();
     int bytes = 0;
-    while (read < order.length && decoded.size() < AT_A_TIME) {
-      in.seek((int) jobs[(int) order[read]]);
+    while (read < jobs.length && decoded.size() < AT_A_TIME) {
+      in.seek((int) jobs[read]);
       bytes += PackedJob.openPlan(in);
       boolean large = bytes > BYTES_AT_A_TIME;
       if (large && !decoded.isEmpty()) {
@@ -117,19 +104,5 @@ final class PlanReader implements AutoCloseable {
     }
     heldBytes = 0;
     madeBytes = 0;
-  }
-
-  /** Puts the answers to all its plans in the order of their jobs. */
-  PackedAnswers inOrderOfJobs(PackedAnswers asRun) {
-    int[] offsets = asRun.offsets(order.length);
-    int[] turns = new int[order.length];
-    for (int turn = 0; turn < order.length; turn++) {
-      turns[(int) order[turn]] = turn;
-    }
-    var answers = ByteBuffer.allocate(asRun.bytes().length);
-    for (int turn : turns) {
-      answers.put(asRun.bytes(), offsets[turn], offsets[turn + 1] - offsets[turn]);
-    }
-    return new PackedAnswers(answers.array(), asRun.glossary());
   }
 }

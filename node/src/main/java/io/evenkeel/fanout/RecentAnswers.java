@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,29 +42,28 @@ final class RecentAnswers {
 
     private final Map<Integer, Slice> byPlace = new HashMap<>();
 
-    /**
-     * The frame's answers over those shares, or null if {@code search} gives null. That gets the
-     * packed jobs that have no answer yet, and answers them in that glossary.
-     */
-    @Nullable PackedAnswers complete(
-        Frame frame,
-        List<Share> shares,
-        Glossary glossary,
-        Function<byte[], @Nullable PackedAnswers> search) {
-      if (byPlace.isEmpty()) {
-        return search.apply(frame.content().packed());
+    /** The frame's packed jobs that have no answer yet over those shares, in that glossary. */
+    byte[] lacking(Frame frame, List<Share> shares, Glossary glossary) {
+      if (!byPlace.isEmpty()) {
+        byPlace
+            .values()
+            .removeIf(
+                it -> !it.in.shares.equals(shares) || !it.in.answers.glossary().equals(glossary));
       }
-      byPlace
-          .values()
-          .removeIf(
-              it -> !it.in.shares.equals(shares) || !it.in.answers.glossary().equals(glossary));
+      if (byPlace.isEmpty()) {
+        return frame.content().packed();
+      }
       List<PackedJob> jobs = frame.jobs();
       var lacking = new ByteWriter();
       IntStream.range(0, jobs.size())
           .filter(place -> !byPlace.containsKey(place))
           .forEach(place -> jobs.get(place).writeTo(lacking));
-      PackedAnswers fresh = search.apply(lacking.toByteArray());
-      return fresh == null ? null : interleave(fresh, jobs.size());
+      return lacking.toByteArray();
+    }
+
+    /** All the frame's answers, given those to the so many jobs that were {@link #lacking}. */
+    PackedAnswers complete(PackedAnswers fresh, int count) {
+      return byPlace.isEmpty() ? fresh : interleave(fresh, count + byPlace.size());
     }
 
     private PackedAnswers interleave(PackedAnswers fresh, int jobs) {

@@ -18,12 +18,14 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.wire.Codec;
 import io.prometheus.metrics.core.metrics.Counter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,11 +51,12 @@ public final class ShareServer {
   /**
    * Where frames run. Costly ones have their own threads, so that cheap ones never wait for them.
    *
-   * @param each how many frames either of them runs at once
+   * @param each how many threads either of them has
+   * @param idlePart how much of the machine has been idle since it was last asked, or NaN
    */
-  public record Threads(Executor cheap, Executor costly, int each) {
+  public record Threads(Executor cheap, Executor costly, int each, DoubleSupplier idlePart) {
     public Threads(Executor cheap, Executor costly) {
-      this(cheap, costly, 1);
+      this(cheap, costly, 1, () -> Double.NaN);
     }
   }
 
@@ -64,9 +67,9 @@ public final class ShareServer {
       RecentAnswers recent,
       AtomicReference<Glossary> glossary,
       AtomicReference<SearchWork> work) {
-    Desk(Loop loop, Lane lane, Executor threads, int count) {
+    Desk(Loop loop, Lane lane, Executor threads, int count, RecentIdle idle) {
       this(
-          new FrameQueue(threads, new CapacityMeter(loop, lane, count)),
+          new FrameQueue(threads, new CapacityMeter(loop, lane, count), idle),
           new Askers(loop, lane),
           new RecentAnswers(loop),
           new AtomicReference<>(new Glossary()),
@@ -105,8 +108,9 @@ public final class ShareServer {
     this.mapWait = mapWait;
     views = new HeldViews(mapWait.loop(), index);
     slowFrames = new SlowFrames(mapWait.loop(), LOG::info);
-    cheap = new Desk(mapWait.loop(), Lane.CHEAP, threads.cheap, threads.each);
-    costly = new Desk(mapWait.loop(), Lane.COSTLY, threads.costly, threads.each);
+    var idle = new RecentIdle(mapWait.loop(), threads.idlePart);
+    cheap = new Desk(mapWait.loop(), Lane.CHEAP, threads.cheap, threads.each, idle);
+    costly = new Desk(mapWait.loop(), Lane.COSTLY, threads.costly, threads.each, idle);
   }
 
   /**
@@ -196,12 +200,13 @@ public final class ShareServer {
       return completedFuture(null);
     }
     Map<Share, CompletableFuture<Boolean>> holds = new LinkedHashMap<>();
-    Supplier<@Nullable Answered> answering =
+    Supplier<CompletableFuture<@Nullable Answered>> answering =
         () -> {
           visit.times.searchBegan();
-          Answered answered = answer(visit, confirmed, holds);
-          visit.times.searchEnded();
-          return answered;
+          long indexId = visit.ask.frame().indexId();
+          index.awaitNew(indexId);
+          return answer(visit, allowed(confirmed, indexId, visit.asOf), holds)
+              .whenComplete((_, _) -> visit.times.searchEnded());
         };
     return desk.queue
         .add(visit.ask.frame(), visit.ask.workFor(self), answering)
@@ -226,58 +231,74 @@ public final class ShareServer {
   /**
    * If a lease ends during the search, the answers cannot be unmixed, so it starts over without.
    */
-  private @Nullable Answered answer(
-      Visit visit, List<Share> confirmed, Map<Share, CompletableFuture<Boolean>> holds) {
-    ClusterMap asOf = visit.asOf;
-    long indexId = visit.ask.frame().indexId();
-    index.awaitNew(indexId);
-    List<Share> shares = allowed(confirmed, indexId, asOf);
-    while (!shares.isEmpty()) {
-      Glossary glossary = visit.desk.glossary.updateAndGet(Glossary::orFresh);
-      try (HeldViews.Loan loan = views.open(indexId, asOf, shares, visit.ask.hold());
-          var run = new FrameRun(loan.view, glossary, room, visit.desk.queue)) {
-        List<Integer> refused = loan.view.refused();
-        List<Share> searched =
-            refused.isEmpty()
-                ? shares
-                : shares.stream().filter(share -> !refused.contains(share.group())).toList();
-        var uncleared =
-            Verdicts.open(searched, it -> guard.clear(it.group(), it.owner(), indexId, asOf));
-        PackedAnswers answers =
-            searched.isEmpty()
-                ? null
-                : visit.known.complete(
-                    visit.ask.frame(), searched, glossary, jobs -> run(visit, jobs, run, searched));
-        if (answers == null) {
-          break;
-        }
-        shares = allowed(searched, indexId, asOf);
-        if (shares.size() == searched.size()) {
-          holds.putAll(uncleared);
-          loan.answered();
-          return new Answered(searched, answers);
-        }
-      }
+  private CompletableFuture<@Nullable Answered> answer(
+      Visit visit, List<Share> shares, Map<Share, CompletableFuture<Boolean>> holds) {
+    if (shares.isEmpty()) {
+      return completedFuture(null);
     }
-    return null;
+    long indexId = visit.ask.frame().indexId();
+    HeldViews.Loan loan = views.open(indexId, visit.asOf, shares, visit.ask.hold());
+    var stillAllowed = new ArrayList<Share>(0);
+    Supplier<CompletableFuture<@Nullable Answered>> searching =
+        () -> {
+          List<Integer> refused = loan.view.refused();
+          List<Share> searched =
+              refused.isEmpty()
+                  ? shares
+                  : shares.stream().filter(share -> !refused.contains(share.group())).toList();
+          var uncleared =
+              Verdicts.open(
+                  searched, it -> guard.clear(it.group(), it.owner(), indexId, visit.asOf));
+          return run(visit, loan.view, searched)
+              .thenApply(
+                  answers -> {
+                    if (answers == null) {
+                      return null;
+                    }
+                    List<Share> left = allowed(searched, indexId, visit.asOf);
+                    if (left.size() < searched.size()) {
+                      stillAllowed.addAll(left);
+                      return null;
+                    }
+                    holds.putAll(uncleared);
+                    loan.answered();
+                    return new Answered(searched, answers);
+                  });
+        };
+    return completedFuture(loan)
+        .thenCompose(_ -> searching.get())
+        .whenComplete((_, _) -> loan.close())
+        .thenCompose(
+            answered ->
+                answered == null ? answer(visit, stillAllowed, holds) : completedFuture(answered));
   }
 
-  /** Returns null as soon as nobody waits for the answers. */
-  private @Nullable PackedAnswers run(
-      Visit visit, byte[] packedJobs, FrameRun run, List<Share> shares) {
-    int owners = owners(shares);
-    PackedAnswers answers =
-        run.answer(packedJobs, owners, () -> visit.deadline.leftNanos(nowNanos()) > 0);
-    if (answers == null) {
-      visit.desk.count(SearchWork.DROPPED_FRAME);
-      return null;
+  /** Gives null if there is no share, and as soon as nobody waits for the answers. */
+  private CompletableFuture<@Nullable PackedAnswers> run(
+      Visit visit, ShareIndex.Snapshot view, List<Share> shares) {
+    if (shares.isEmpty()) {
+      return completedFuture(null);
     }
-    int searches = run.searches();
+    Desk desk = visit.desk;
+    Glossary glossary = desk.glossary.updateAndGet(Glossary::orFresh);
+    byte[] jobs = visit.known.lacking(visit.ask.frame(), shares, glossary);
+    int owners = owners(shares);
     boolean covers = owners > 1 || shares.getFirst().owner() != self;
-    visit.desk.count(new SearchWork(searches, covers ? searches : 0, run.cpuNanos(), 0));
-    SEARCHES.inc(searches);
-    FRAMES.inc();
-    return answers;
+    var task = new FrameRun.Task(view, jobs, owners, () -> visit.deadline.leftNanos(nowNanos()) > 0);
+    return FrameRun.begin(task, glossary, room, desk.queue)
+        .thenApply(
+            run -> {
+              if (run == null) {
+                desk.count(SearchWork.DROPPED_FRAME);
+                return null;
+              }
+              int searches = run.searches();
+              desk.count(new SearchWork(searches, covers ? searches : 0, run.cpuNanos(), 0));
+              visit.times.searched(run.longestCpuNanos());
+              SEARCHES.inc(searches);
+              FRAMES.inc();
+              return visit.known.complete(run.answers(), searches);
+            });
   }
 
   private static int owners(List<Share> shares) {

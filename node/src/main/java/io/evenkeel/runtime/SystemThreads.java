@@ -1,9 +1,11 @@
 package io.evenkeel.runtime;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 
 /** The threads of a real node. Thread-safe. */
 public final class SystemThreads implements Threads {
@@ -41,6 +43,11 @@ public final class SystemThreads implements Threads {
   @Override
   public int cores() {
     return CORES;
+  }
+
+  @Override
+  public DoubleSupplier idlePart() {
+    return new IdleTime(Path.of("/proc"), Runtime.getRuntime().availableProcessors());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.evenkeel.runtime;
 
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 
 /** Starts a node's threads, and ends them. A simulator hands in its own. */
 public interface Threads extends AutoCloseable {
@@ -14,6 +15,11 @@ public interface Threads extends AutoCloseable {
 
   /** How many cores the node may use. */
   int cores();
+
+  /** A new meter of how much of the machine has been idle since it was last read, or NaN. */
+  default DoubleSupplier idlePart() {
+    return () -> Double.NaN;
+  }
 
   /** A new set, for a part that must end its threads at a moment of its own choosing. */
   Threads separate();

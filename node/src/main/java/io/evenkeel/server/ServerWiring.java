@@ -55,8 +55,6 @@ import java.util.function.ToLongBiFunction;
  * in, so a real server and a simulated one are wired by the same code.
  */
 public final class ServerWiring implements AutoCloseable {
-  private static final int MOST_SEARCH_THREADS = 8;
-
   /**
    * What a server has before it is registered.
    *
@@ -191,12 +189,13 @@ public final class ServerWiring implements AutoCloseable {
 
     int count =
         Integer.getInteger(
-            "evenkeel.searchThreads", Math.min(MOST_SEARCH_THREADS, host.threads.cores()));
+            "evenkeel.searchThreads", host.threads.cores());
     var threads =
         new ShareServer.Threads(
             host.threads.pool("search", count),
             host.threads.backgroundPool("costly-search", count),
-            count);
+            count,
+            host.threads.idlePart());
 
     var server =
         ShareServer.serve(self, vitals, host.calls, host.maps, index.shares, replication, threads);

@@ -14,7 +14,7 @@ public final class BareFrames {
   private final Glossary glossary = new Glossary();
   private final AnswerRoom room = AnswerRoom.ofHeap();
   private final FrameQueue queue =
-      new FrameQueue(Runnable::run, new CapacityMeter(() -> 0, Lane.CHEAP, 0));
+      new FrameQueue(Runnable::run, new CapacityMeter(() -> 0, Lane.CHEAP, 0), () -> Double.NaN);
 
   public static byte[] pack(List<Plan> plans) {
     var jobs = new ByteWriter();
@@ -24,8 +24,8 @@ public final class BareFrames {
 
   /** Answers on the caller's thread. */
   public PackedAnswers answer(byte[] packed, ShareIndex.Snapshot snapshot) {
-    try (var run = new FrameRun(snapshot, glossary, room, queue)) {
-      return requireNonNull(run.answer(packed, 1, () -> true));
-    }
+    var task = new FrameRun.Task(snapshot, packed, 1, () -> true);
+    return requireNonNull(queue.onThread(() -> FrameRun.begin(task, glossary, room, queue)).join())
+        .answers();
   }
 }

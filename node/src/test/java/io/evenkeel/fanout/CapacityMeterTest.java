@@ -16,7 +16,8 @@ class CapacityMeterTest {
     work(3000);
     meter.queued();
     nowMillis += seconds * 1000L;
-    meter.ended(35);
+    meter.answered(35);
+meter.ended();
     work(4000);
 
     assertThat(meter.capacity()).isBetween(4000f, 5000f);
@@ -26,7 +27,8 @@ class CapacityMeterTest {
     for (long end = nowMillis + millis; nowMillis < end; nowMillis += 3) {
       meter.queued();
       nowMillis += 7;
-      meter.ended(35);
+      meter.answered(35);
+meter.ended();
     }
   }
 }

@@ -10,6 +10,7 @@ import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.PackedAnswers;
+import io.evenkeel.runtime.Repeat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -22,10 +23,20 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FrameRunTest {
-  private static final int LONG = 3 * FrameRun.LEAST_PLANS_IN_PIECE + 7;
-  private static final Executor NEW_THREADS = task -> Thread.ofPlatform().daemon().start(task);
+  private static final int LONG = 600;
+  private static final long PLAN_NANOS = 20_000;
+  private static final int THREADS = 4;
+
+  /** The shifts that the queue has asked threads for. A test takes their steps by hand. */
+  private final List<BooleanSupplier> shifts = new ArrayList<>();
+
+  private final List<Integer> searched = new ArrayList<>();
+  private double idlePart = 1;
+  private FrameQueue queue = queueOn(task -> shifts.add(((Repeat) task).step()), THREADS);
 
   /** A plan's number is how many hits it asks for, and that is its total too. */
   private record Numbered(IntConsumer onSearch) implements ShareIndex.Snapshot {
@@ -45,7 +56,8 @@ class FrameRunTest {
   }
 
   @Test
-  void answersAreInOrderThoughAnotherThreadRanTheLastFirst() {
+  void answersAreInOrderThoughOtherThreadsRanTheLastFirst() {
+    queue = queueOn(task -> Thread.ofPlatform().daemon().start(task), THREADS);
     var last = new CompletableFuture<Boolean>();
     IntConsumer firstWaitsForLast =
         number -> {
@@ -56,7 +68,7 @@ class FrameRunTest {
           }
         };
 
-    assertInOrder(run(LONG, NEW_THREADS, firstWaitsForLast, () -> true), LONG);
+    assertInOrder(begin(LONG, firstWaitsForLast, () -> true).join(), LONG);
   }
 
   @Test
@@ -81,62 +93,135 @@ class FrameRunTest {
 
   @Test
   void aFrameDoesNotWaitForThreadsThatNeverCome() {
-    List<Runnable> queued = new ArrayList<>();
-    var searched = new AtomicInteger();
+    var result = begin(LONG);
 
-    assertInOrder(run(LONG, queued::add, _ -> searched.incrementAndGet(), () -> true), LONG);
+    finish(shifts.getFirst());
 
-    assertThat(queued).hasSize(2);
-    queued.forEach(Runnable::run);
-    assertThat(searched).hasValue(LONG);
+    assertInOrder(result.getNow(null), LONG);
+    assertThat(shifts).hasSize(THREADS);
+    shifts.subList(1, THREADS).forEach(FrameRunTest::finish);
+    assertThat(searched).hasSize(LONG);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,140,1", "1,160,2", "NaN,160,2", "0.1,160,1", "0.1,790,1", "0.1,810,2"})
+  void aThreadIsWokenOnlyForWorkThatRepaysIt(double idle, int plans, int threads) {
+    idlePart = idle;
+    var _ = begin(plans);
+
+    take(3, shifts.getFirst());
+
+    assertThat(shifts).hasSize(threads);
   }
 
   @Test
-  void aShortFrameStaysOnItsThread() {
-    List<Runnable> queued = new ArrayList<>();
-    int plans = 2 * FrameRun.LEAST_PLANS_IN_PIECE - 1;
+  void aFewSlowPlansEachGetAThread() {
+    queue.notePlans(1_000_000, 1_000_000 * 5_000_000L);
+    var _ = begin(3);
 
-    assertInOrder(run(plans, queued::add, _ -> {}, () -> true), plans);
+    take(3, shifts.getFirst());
 
-    assertThat(queued).isEmpty();
+    assertThat(searched).hasSize(1);
+    assertThat(shifts).hasSize(3);
   }
 
   @Test
-  void damageFailsTheFrameOnlyAfterEveryOtherPieceHasEnded() {
-    var searched = new AtomicInteger();
-    IntConsumer firstFails =
+  void theLastFreeThreadHelpsAnOlderFrameBeforeItsOwn() {
+    queue = queueOn(task -> shifts.add(((Repeat) task).step()), 2);
+    var older = begin(100);
+    take(3, shifts.getFirst());
+    var newer = begin(10);
+
+    finish(shifts.getLast());
+
+    assertThat(searched.subList(0, 100)).isSorted().doesNotHaveDuplicates();
+    assertInOrder(newer.getNow(null), 10);
+    assertThat(older).isNotDone();
+    finish(shifts.getFirst());
+    assertInOrder(older.getNow(null), 100);
+  }
+
+  @Test
+  void whileThreadsAreIdleANewFrameDoesNotWaitForAnOlderOnesPlans() {
+    var _ = begin(100);
+    take(3, shifts.getFirst());
+    var newer = begin(8);
+
+    take(4, shifts.getLast());
+
+    assertInOrder(newer.getNow(null), 8);
+  }
+
+  @Test
+  void damageFailsTheFrameOnlyAfterEveryOtherThreadHasLeftIt() {
+    IntConsumer secondPieceFails =
         number -> {
-          if (number == 0) {
+          if (number == PlanReader.AT_A_TIME) {
             throw new UncheckedIOException(new IOException("damaged"));
           }
-          searched.incrementAndGet();
         };
+    var result = begin(LONG, secondPieceFails, () -> true);
+    take(3, shifts.getFirst());
 
-    assertThatThrownBy(() -> run(LONG, NEW_THREADS, firstFails, () -> true))
-        .hasRootCauseMessage("damaged");
-    assertThat(searched).hasValue(LONG - LONG / 3);
+    finish(shifts.get(1));
+    assertThat(result).isNotDone();
+    finish(shifts.getFirst());
+
+    assertThatThrownBy(() -> result.getNow(null)).hasRootCauseMessage("damaged");
   }
 
   @Test
   void aFrameWithOnePieceDroppedHasNoAnswers() {
     var asked = new AtomicInteger();
+    var result = begin(LONG, _ -> {}, () -> asked.incrementAndGet() < LONG);
 
-    assertThat(run(LONG, _ -> {}, _ -> {}, () -> asked.incrementAndGet() < LONG)).isNull();
+    finish(shifts.getFirst());
+
+    assertThat(result).isCompletedWithValue(null);
   }
 
-  private static @Nullable PackedAnswers run(
-      int plans, Executor threads, IntConsumer onSearch, BooleanSupplier wanted) {
+  @Test
+  void aFrameWithNoPlansIsAnswered() {
+    var result = begin(0);
+
+    finish(shifts.getFirst());
+
+    assertInOrder(result.getNow(null), 0);
+  }
+
+  private FrameQueue queueOn(Executor executor, int threads) {
+    var made =
+        new FrameQueue(executor, new CapacityMeter(() -> 0, Lane.CHEAP, threads), () -> idlePart);
+    made.notePlans(1, PLAN_NANOS);
+    return made;
+  }
+
+  private CompletableFuture<FrameRun.@Nullable Result> begin(int plans) {
+    return begin(plans, searched::add, () -> true);
+  }
+
+  private CompletableFuture<FrameRun.@Nullable Result> begin(
+      int plans, IntConsumer onSearch, BooleanSupplier wanted) {
     byte[] jobs =
         BareFrames.pack(IntStream.range(0, plans).mapToObj(n -> Plan.of(Node.ALL, n)).toList());
-    var queue = new FrameQueue(threads, new CapacityMeter(() -> 0, Lane.CHEAP, 4));
-    try (var run =
-        new FrameRun(new Numbered(onSearch), new Glossary(), AnswerRoom.ofHeap(), queue)) {
-      return run.answer(jobs, 1, wanted);
+    var task = new FrameRun.Task(new Numbered(onSearch), jobs, 1, wanted);
+    return queue.onThread(() -> FrameRun.begin(task, new Glossary(), AnswerRoom.ofHeap(), queue));
+  }
+
+  /** A shift's first step opens its frame, the second joins a run, and the third is a piece. */
+  private static void take(int steps, BooleanSupplier shift) {
+    for (int i = 0; i < steps; i++) {
+      assertThat(shift.getAsBoolean()).isTrue();
     }
   }
 
-  private static void assertInOrder(@Nullable PackedAnswers answers, int plans) {
-    int[] offsets = requireNonNull(answers).offsets(plans);
+  private static void finish(BooleanSupplier shift) {
+    new Repeat(shift).run();
+  }
+
+  private static void assertInOrder(FrameRun.@Nullable Result result, int plans) {
+    PackedAnswers answers = requireNonNull(result).answers();
+    int[] offsets = answers.offsets(plans);
     for (int number = 0; number < plans; number++) {
       assertThat(answers.read(offsets[number], Plan.of(Node.ALL, number)).total())
           .isEqualTo(number);

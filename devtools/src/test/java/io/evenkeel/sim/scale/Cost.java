@@ -80,9 +80,9 @@ public enum Cost {
   /** Not CPU: the mean length of a <em>slow spell</em>, as when a neighbour on the host is busy. */
   SPELL(0),
   /** Not CPU: the mean time between a machine's slow spells. */
-  SPELL_GAP(50_000_000),
+  SPELL_GAP(20_000_000),
   /** How many times as long everything takes in one. */
-  SPELL_TIMES(2.2),
+  SPELL_TIMES(3),
   /** The deviation of machines' speeds, in hundredths. Fitted to the run. */
   SPEED_SPREAD_PERCENT(14),
 
@@ -109,15 +109,15 @@ public enum Cost {
           entry(STOLEN, 0.0),
           entry(SPEED_SPREAD_PERCENT, 13.0),
           entry(MACHINES_PER_SLOW, 48.0),
-          entry(SLOW_MACHINE_TIMES, 2.5),
+          entry(SLOW_MACHINE_TIMES, 3.0),
           entry(NEXT_SLOWEST_TIMES, 1.7),
           entry(SLOW_MACHINE_STALLS, 2.0),
           entry(STALL, 4_000.0),
           entry(STALL_GAP, 100_000.0),
           entry(STALL_SPREAD_PERCENT, 70.0),
-          entry(PAUSE, 10_000.0),
-          entry(SPELL, 800_000.0),
-          entry(SEARCH, 20.0),
+          entry(PAUSE, 16_000.0),
+          entry(SPELL, 400_000.0),
+          entry(SEARCH, 22.0),
           entry(DISK_GET, 20.0));
 
   final double usual;

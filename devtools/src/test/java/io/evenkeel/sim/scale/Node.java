@@ -5,6 +5,7 @@ import io.evenkeel.runtime.Threads;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.DoubleSupplier;
 
 /** The threads of one simulated process. */
 final class Node implements Threads {
@@ -45,6 +46,11 @@ final class Node implements Threads {
   @Override
   public int cores() {
     return cores;
+  }
+
+  @Override
+  public DoubleSupplier idlePart() {
+    return machine.idlePart();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.evenkeel.sim.scale;
 
+import io.evenkeel.runtime.Repeat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -71,13 +72,21 @@ final class Pool implements Executor {
 
     private final List<Runnable> effects = new ArrayList<>();
     private Runnable next;
+
+    /** The task of which it has taken a step, if there are more. */
+    private Repeat rest;
+
     private long owedNanos;
 
     /** Returns for how long it keeps the core. */
     long beginSlice(long mostNanos) {
-      if (next != null) {
-        owedNanos += scheduler.run(next, machine.slowness(), effects);
-        next = null;
+      Runnable task = next;
+      next = null;
+      if (task instanceof Repeat repeat) {
+        task = () -> rest = repeat.step().getAsBoolean() ? repeat : null;
+      }
+      if (task != null) {
+        owedNanos += scheduler.run(task, machine.slowness(), effects);
       }
       long nanos = Math.min(owedNanos, mostNanos);
       owedNanos -= nanos;
@@ -93,7 +102,7 @@ final class Pool implements Executor {
       }
       effects.forEach(Runnable::run);
       effects.clear();
-      next = tasks.poll();
+      next = rest != null ? rest : tasks.poll();
       if (next == null) {
         idle.push(this);
       }
