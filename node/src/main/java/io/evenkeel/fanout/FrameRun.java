@@ -35,7 +35,8 @@ final class FrameRun {
   private static final int USUAL_PLANS = 64;
 
   /** What a run is to search, for as long as its answers are {@code wanted}. */
-  record Task(ShareIndex.Snapshot snapshot, byte[] packedJobs, int owners, BooleanSupplier wanted) {}
+  record Task(
+      ShareIndex.Snapshot snapshot, byte[] packedJobs, int owners, BooleanSupplier wanted) {}
 
   /**
    * @param cpuNanos that of all the threads

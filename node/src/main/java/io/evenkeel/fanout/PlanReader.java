@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Decodes some of a frame's plans, several at a time. A search pushes the
- * decoder out of the processor's caches, so decoding one plan between two searches is several times
- * slower than in a loop. Large plans take room of the heap until the next are decoded.
+ * Decodes some of a frame's plans, several at a time. A search pushes the decoder out of the
+ * processor's caches, so decoding one plan between two searches is several times slower than in a
+ * loop. Large plans take room of the heap until the next are decoded.
  */
 final class PlanReader implements AutoCloseable {
   /** Few enough that what was fetched for the last is still in the cache when its turn comes. */

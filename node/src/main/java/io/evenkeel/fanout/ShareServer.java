@@ -284,7 +284,8 @@ public final class ShareServer {
     byte[] jobs = visit.known.lacking(visit.ask.frame(), shares, glossary);
     int owners = owners(shares);
     boolean covers = owners > 1 || shares.getFirst().owner() != self;
-    var task = new FrameRun.Task(view, jobs, owners, () -> visit.deadline.leftNanos(nowNanos()) > 0);
+    var task =
+        new FrameRun.Task(view, jobs, owners, () -> visit.deadline.leftNanos(nowNanos()) > 0);
     return FrameRun.begin(task, glossary, room, desk.queue)
         .thenApply(
             run -> {

@@ -141,7 +141,7 @@ public final class ServerWiring implements AutoCloseable {
                 index.progress,
                 placement,
                 DeleteQueries::firstMatches,
-                host.threads.pool("reads", 4),
+                host.threads.pool("reads", Math.max(4, host.threads.cores())),
                 host.headroom,
                 host.limits));
     serveHealth();
@@ -187,9 +187,7 @@ public final class ServerWiring implements AutoCloseable {
   private ShareServer serveSearches() {
     Codec.accept(SourceFilter.class);
 
-    int count =
-        Integer.getInteger(
-            "evenkeel.searchThreads", host.threads.cores());
+    int count = Integer.getInteger("evenkeel.searchThreads", host.threads.cores());
     var threads =
         new ShareServer.Threads(
             host.threads.pool("search", count),

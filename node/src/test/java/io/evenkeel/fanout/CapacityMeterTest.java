@@ -17,7 +17,7 @@ class CapacityMeterTest {
     meter.queued();
     nowMillis += seconds * 1000L;
     meter.answered(35);
-meter.ended();
+    meter.ended();
     work(4000);
 
     assertThat(meter.capacity()).isBetween(4000f, 5000f);
@@ -28,7 +28,7 @@ meter.ended();
       meter.queued();
       nowMillis += 7;
       meter.answered(35);
-meter.ended();
+      meter.ended();
     }
   }
 }

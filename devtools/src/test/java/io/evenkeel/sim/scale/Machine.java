@@ -8,7 +8,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Cores that its processes' threads share. As under Linux, a free core goes to the thread that has
- * had least of one, for a time slice at most. Its speed is its own. Now and then it stalls, or has a slow spell.
+ * had least of one, for a time slice at most. Its speed is its own. Now and then it stalls, or has
+ * a slow spell.
  */
 final class Machine {
   enum Kind {
@@ -41,12 +42,7 @@ final class Machine {
   }
 
   Machine(
-      Scheduler scheduler,
-      String name,
-      String zone,
-      int cores,
-      Kind kind,
-      RandomGenerator random) {
+      Scheduler scheduler, String name, String zone, int cores, Kind kind, RandomGenerator random) {
     this.scheduler = scheduler;
     this.name = name;
     this.zone = zone;
@@ -74,10 +70,10 @@ final class Machine {
             ? scheduler.value(Cost.SLOW_MACHINE_STALLS)
             : spread(Cost.STALL_SPREAD_PERCENT);
     recur(Cost.STALL, scheduler.nanos(Cost.STALL_GAP) / stalls, this::stall);
-    recur(Cost.PAUSE, scheduler.nanos(Cost.PAUSE_GAP), this::stall);
+    recur(Cost.PAUSE, (double) scheduler.nanos(Cost.PAUSE_GAP), this::stall);
     recur(
         Cost.SPELL,
-        scheduler.nanos(Cost.SPELL_GAP),
+        (double) scheduler.nanos(Cost.SPELL_GAP),
         nanos -> spellUntilNanos = scheduler.nowNanos() + nanos);
   }
 

@@ -46,9 +46,11 @@ final class MeteringLoader extends ClassLoader {
       List.of(
           "io.evenkeel.", "io.prometheus.", "com.carrotsearch.hppc.", "org.apache.datasketches.");
 
+  /** {@code Extents} checks native addresses for assertions, and those differ between runs. */
   private static final Pattern METERED =
       Pattern.compile(
-          "io\\.evenkeel\\.(?!sim\\.|tools\\.corpus\\.).*|org\\.apache\\.datasketches\\..*");
+          "io\\.evenkeel\\.(?!sim\\.|tools\\.corpus\\.|index\\.segment\\.Extents).*"
+              + "|org\\.apache\\.datasketches\\..*");
 
   /** How often tables call these depends on identity hashes, which differ between runs. */
   private static final Set<String> UNMETERED_METHODS = Set.of("equals", "hashCode", "<clinit>");
