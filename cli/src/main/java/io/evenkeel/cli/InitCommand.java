@@ -2,12 +2,15 @@ package io.evenkeel.cli;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.launch.Tickets;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.local.SettingsAdmin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -64,6 +67,19 @@ final class InitCommand implements Callable<Integer> {
       description = "How listings are placed. Default: two-choice.")
   private Placement placement = Placement.TWO_CHOICE;
 
+  @Option(
+      names = "--tickets",
+      paramLabel = "DIR",
+      description =
+          "Also write tickets there, with which the coordinators found the cluster once, without --new-cluster.")
+  private @Nullable Path tickets;
+
+  @Option(
+      names = "--ticket-minutes",
+      paramLabel = "N",
+      description = "How long they last. Default: 30.")
+  private int ticketMinutes = 30;
+
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     List<Address> addresses = coordinators.stream().map(InitCommand::address).toList();
@@ -71,22 +87,29 @@ final class InitCommand implements Callable<Integer> {
         || Set.copyOf(addresses).size() < addresses.size()) {
       throw new CommandException("Give three or five different addresses to --coordinators.");
     }
+    if (ticketMinutes < 1) {
+      throw new CommandException("--ticket-minutes must be 1 or more.");
+    }
     int groupCount = Objects.requireNonNullElse(groups, ClusterConfig.defaultGroups(servers));
     var cluster =
         new ClusterConfig(
             SettingsAdmin.newClusterId(), addresses, servers, groupCount, groupSize, placement);
     var settings = new SettingsAdmin(dir);
     settings.createSecure(cluster, routerHosts);
+    if (tickets != null) {
+      new Tickets(tickets).issue(cluster, Instant.now().plus(Duration.ofMinutes(ticketMinutes)));
+    }
     System.out.printf(
         """
         Created cluster %s in %s.
         Copy that folder, without private/, to each machine, and there run, the first time:
-          evenkeel start --new-cluster --config FOLDER --dir DATA --host HOST --zone ZONE [--routers 1]
+          evenkeel start %s --config FOLDER --dir DATA --host HOST --zone ZONE [--routers 1]
         Clients connect with:
           --url https://%s:9200 --ca %s --credentials %s
         """,
         cluster.clusterId(),
         dir,
+        tickets == null ? "--new-cluster" : "--tickets " + tickets,
         routerHosts.getFirst(),
         settings.folder().authority(),
         settings.credentials("admin"));

@@ -4,6 +4,7 @@ import io.evenkeel.config.Lifetime;
 import io.evenkeel.launch.FirstStart;
 import io.evenkeel.launch.Location;
 import io.evenkeel.launch.SettingsFolder;
+import io.evenkeel.launch.Tickets;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.Wait;
@@ -61,6 +62,9 @@ final class StartCommand implements Callable<Integer> {
   @Option(names = "--new-cluster", description = FirstStart.HELP)
   private boolean newCluster;
 
+  @Option(names = "--tickets", paramLabel = "DIR", description = Tickets.HELP)
+  private @Nullable Path tickets;
+
   @Option(
       names = "--metrics-port",
       paramLabel = "PORT",
@@ -106,6 +110,9 @@ final class StartCommand implements Callable<Integer> {
         NodeFolder folder = NodeFolder.of(dir, "coordinator-" + i);
         NodeLaunch node =
             metered(NodeLaunch.coordinator(folder, coordinators.get(i)), nodes.size());
+        if (tickets != null) {
+          node = node.with(List.of("--tickets=" + tickets.toAbsolutePath()));
+        }
         nodes.add(newCluster ? node.with(List.of("--new-cluster")) : node);
       }
     }

@@ -27,6 +27,11 @@ public final class CoordinatorNode implements AutoCloseable {
     Coordinator.create(cluster, index, new FileDisk(data));
   }
 
+  /** Whether anything is stored there, even if it is damaged. */
+  public static boolean hasStore(Path data) {
+    return new FileDisk(data).contents().byteSize() > 0;
+  }
+
   /** Returns once it listens. Holding the port keeps a second process off the store. */
   public static CoordinatorNode start(ClusterConfig cluster, NodeConfig node) throws IOException {
     var started = new CoordinatorNode(NettyNetwork.open(cluster.clusterId(), node));

@@ -5,7 +5,10 @@ import io.evenkeel.config.NodeConfig;
 import io.evenkeel.coordinator.CoordinatorNode;
 import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,6 +22,9 @@ import picocli.CommandLine.Option;
 final class CoordinatorCommand extends NodeCommand {
   @Option(names = "--new-cluster", description = FirstStart.HELP)
   private boolean newCluster;
+
+  @Option(names = "--tickets", paramLabel = "DIR", description = Tickets.HELP)
+  private @Nullable Path tickets;
 
   @Mixin private MetricsOption metrics = new MetricsOption();
 
@@ -37,6 +43,9 @@ final class CoordinatorCommand extends NodeCommand {
     metrics.serve(node, settings());
     if (newCluster) {
       FirstStart.prepare(cluster, number, node.data());
+    }
+    if (tickets != null) {
+      new Tickets(tickets).redeem(cluster, number, node.data(), Instant.now());
     }
     CoordinatorNode coordinator = CoordinatorNode.start(cluster, node);
     metrics.readyWhen(coordinator::isReady);

@@ -1,0 +1,42 @@
+package io.evenkeel.launch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.coordinator.CoordinatorNode;
+import io.evenkeel.runtime.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TicketsTest {
+  private static final Instant UNTIL = Instant.ofEpochSecond(100);
+
+  @TempDir Path dir;
+
+  @Test
+  void aTicketFoundsOnlyItsOwnClusterOnceAndInTime() throws IOException {
+    var tickets = new Tickets(dir.resolve("tickets"));
+    tickets.issue(cluster("one"), UNTIL);
+
+    assertThat(founds(tickets, "other", 0, "a", UNTIL.minusSeconds(1))).isFalse();
+    assertThat(founds(tickets, "one", 0, "b", UNTIL.minusSeconds(1))).isTrue();
+    assertThat(founds(tickets, "one", 0, "c", UNTIL.minusSeconds(1))).isFalse();
+    assertThat(founds(tickets, "one", 1, "d", UNTIL)).isFalse();
+  }
+
+  private boolean founds(Tickets tickets, String id, int coordinator, String disk, Instant now)
+      throws IOException {
+    tickets.redeem(cluster(id), coordinator, dir.resolve(disk), now);
+    return CoordinatorNode.hasStore(dir.resolve(disk));
+  }
+
+  private static ClusterConfig cluster(String id) {
+    List<Address> coordinators =
+        List.of(new Address("a", 1), new Address("b", 1), new Address("c", 1));
+    return new ClusterConfig(id, coordinators, 3, 24, 3, ClusterConfig.Placement.TWO_CHOICE);
+  }
+}
