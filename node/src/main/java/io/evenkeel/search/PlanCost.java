@@ -37,6 +37,7 @@ public final class PlanCost {
       if (key instanceof SortKey.Keyword
           || key instanceof SortKey.Distances
           || key instanceof SortKey.OnPlane
+          || key instanceof SortKey.Scripted
           || key instanceof SortKey.Nested) {
         return true;
       }

@@ -8,6 +8,7 @@ import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.KeySource;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.Script;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
@@ -68,6 +69,9 @@ final class Shapes {
           new SortKey.Keyword(field.apply(k.field()), k.descending(), k.useMax(), k.missingFirst());
       case SortKey.Distance k ->
           new SortKey.Distance(field.apply(k.field()), k.descending(), k.useMax(), 0, 0);
+      // Each index reads its own fields, and gives a double or a text whatever their types.
+      case SortKey.Scripted k ->
+          new SortKey.Scripted(new Script("", "", List.of()), k.text(), k.descending());
       case SortKey.Distances k -> bare(k.each().getFirst(), field);
       case SortKey.OnPlane k -> bare(k.distances(), field);
       case SortKey.Nested k -> bare(k.key(), field);

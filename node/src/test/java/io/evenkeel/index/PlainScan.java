@@ -131,7 +131,7 @@ final class PlainScan {
     return switch (key) {
       case SortKey.Score _ -> SortValue.ofDouble(score);
       case SortKey.Id _ -> SortValue.of(id);
-      case SortKey.Nested _, SortKey.OnPlane _ ->
+      case SortKey.Nested _, SortKey.OnPlane _, SortKey.Scripted _ ->
           throw new IllegalArgumentException(key.toString());
       case SortKey.Distances k ->
           SortValue.of(

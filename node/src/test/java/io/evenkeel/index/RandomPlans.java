@@ -298,7 +298,11 @@ final class RandomPlans {
       case SortKey.NumberAsText _ -> SortKey.NumberAsText.MISSING;
       case SortKey.Id _ -> SortValue.of("id" + random.nextInt(500));
       case SortKey.Keyword k -> oneIn(5) ? k.missing() : SortValue.of(Sample.keyword(random));
-      case SortKey.Distance _, SortKey.Distances _, SortKey.OnPlane _, SortKey.Nested _ ->
+      case SortKey.Distance _,
+          SortKey.Distances _,
+          SortKey.OnPlane _,
+          SortKey.Nested _,
+          SortKey.Scripted _ ->
           SortValue.ofDouble(random.nextDouble(100_000));
       case SortKey.Numeric k -> SortValue.of(oneIn(8) ? k.missing() : Sample.number(random));
     };

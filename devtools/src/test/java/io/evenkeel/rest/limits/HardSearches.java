@@ -97,6 +97,22 @@ final class HardSearches {
               "rank_feature",
               any(500, "{'rank_feature':{'field':'rank','saturation':{'pivot':1#}}}")),
           entry(
+              "script",
+              any(
+                  16,
+                  "{'script':{'script':'"
+                      + "doc.tag.contains(doc.firm.size())||".repeat(100)
+                      + "#<0'}}")),
+          entry(
+              "script_score",
+              any(
+                  15,
+                  "{'script_score':{'query':"
+                      + ALL
+                      + ",'script':'double s=#;"
+                      + "s+=Math.log1p(s+doc.pay.size());".repeat(200)
+                      + "s'}}")),
+          entry(
               "more_like_this",
               any(
                   2,

@@ -23,6 +23,9 @@ public abstract class Clause {
   /** It rules nothing out, and only notes what is needed to score the matches. */
   static final float LAST = 5;
 
+  /** A listing's values can make it fail, so it is asked only about what all others have left. */
+  static final float MAY_FAIL = 6;
+
   public static final Clause ALL =
       new Clause(0, 0) {
         @Override

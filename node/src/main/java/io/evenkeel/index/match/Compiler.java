@@ -59,6 +59,7 @@ public final class Compiler {
       case Node.Wildcard n -> expanded(n, n.field(), in);
       case Node.Caseless n -> expanded(n, n.field(), in);
       case Node.Fuzzy n -> fuzzy(n, in, scored);
+      case Node.Scripted n -> SegmentScript.filter(n.script(), in, scratch);
       case Node.Smallest n -> smallest(n, in);
       case Node.Before n -> new BeforeClause(n, in, scratch);
       case Node.PastCursor n -> compile(n.filter(), in, false);
@@ -75,8 +76,7 @@ public final class Compiler {
       case Node.NumberSet n -> numbers(n.field(), in, f -> anyNumber(f, n.values(), in));
       case Node.Box n -> numbers(n.field(), in, f -> Rectangle.clause(f, n, scratch));
       case Node.FunctionScore n -> scored ? rescored(n, in) : compile(n.query(), in, false);
-      case Node.MinScore n ->
-          new MinScoreClause(compile(n.query(), in, true), n.least(), scored, scratch);
+      case Node.MinScore n -> new MinScoreClause(compile(n.query(), in, true), n, scored, scratch);
       case Node.Nested n -> NestedClause.of(n, in, scored, this, scratch);
       case Node.Near n -> NearClause.of(n, in, scored, scratch);
       case Node.Within n -> NearClause.within(n, in, scored, scratch);

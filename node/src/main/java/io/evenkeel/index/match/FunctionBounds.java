@@ -8,11 +8,12 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Rescoring;
 import io.evenkeel.query.plan.Rescoring.Formula;
 import io.evenkeel.schema.LuceneLayout;
+import org.jspecify.annotations.Nullable;
 
 /** The most that the functions of a {@code function_score} query can come to in some slots. */
 final class FunctionBounds {
   /** Also if some listing might fail the search, since then none may go unscored. */
-  private static final double UNKNOWN = Double.POSITIVE_INFINITY;
+  static final double UNKNOWN = Double.POSITIVE_INFINITY;
 
   /** To which of the slots a function applies. */
   enum Reach {
@@ -27,13 +28,17 @@ final class FunctionBounds {
   /** For each function, its highest value, before its weight. */
   final double[] values;
 
+  /** For each function that is a script, its bounds. */
+  final @Nullable ScriptBounds[] scripts;
+
   private final Rescoring rescoring;
 
   /** Starts with all the slots of a segment. */
-  FunctionBounds(Rescoring rescoring, Segment segment) {
+  FunctionBounds(Rescoring rescoring, Segment segment, float mostScore) {
     this.rescoring = rescoring;
     reaches = new Reach[rescoring.parts().size()];
     values = new double[reaches.length];
+    scripts = new ScriptBounds[reaches.length];
     for (int i = 0; i < values.length; i++) {
       Rescoring.Part part = rescoring.parts().get(i);
       reaches[i] = part.filter() instanceof Node.All ? Reach.ALL : Reach.SOME;
@@ -41,6 +46,11 @@ final class FunctionBounds {
           switch (part.formula()) {
             case Formula.FieldValue f -> most(f, segment);
             case Formula.Feature f -> f.of(Float.MAX_VALUE);
+            case Formula.Scripted f -> {
+              var script = new ScriptBounds(f, segment, mostScore);
+              scripts[i] = script;
+              yield script.most();
+            }
             default -> 1;
           };
     }
@@ -84,12 +94,26 @@ final class FunctionBounds {
   }
 
   /** What a function of a number gives a slot that has none. */
-  static double withoutValue(Formula formula) {
+  double withoutValue(int function) {
+    ScriptBounds script = scripts[function];
+    return script != null
+        ? script.mostWithoutLead()
+        : withoutValue(rescoring.parts().get(function).formula());
+  }
+
+  private static double withoutValue(Formula formula) {
     return formula instanceof Formula.FieldValue f ? at(f, f.missing()) : 1;
   }
 
   /** The most that a function of a number gives from one bin up to another. */
-  static double most(Formula formula, Cuts cuts, int from, int to) {
+  double most(int function, Cuts cuts, int from, int to) {
+    ScriptBounds script = scripts[function];
+    return script != null && from < to
+        ? script.most(cuts, from, to)
+        : most(rescoring.parts().get(function).formula(), cuts, from, to);
+  }
+
+  private static double most(Formula formula, Cuts cuts, int from, int to) {
     if (from >= to) {
       return 0;
     }
@@ -106,6 +130,7 @@ final class FunctionBounds {
       }
       case Formula.Feature f -> f.of(LuceneLayout.toDouble(cuts.high(to - 1), true));
       case Formula.One _, Formula.Random _, Formula.DistanceDecay _ -> 1;
+      case Formula.Scripted _ -> UNKNOWN;
     };
   }
 

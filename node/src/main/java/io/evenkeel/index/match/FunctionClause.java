@@ -6,6 +6,7 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.Rescoring;
 import io.evenkeel.query.plan.Rescoring.Formula;
+import io.evenkeel.query.script.SearchScript;
 import io.evenkeel.schema.LuceneLayout;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntToDoubleFunction;
@@ -22,10 +23,13 @@ final class FunctionClause extends Scoring {
   private final Scratch scratch;
   private final double mostFactor;
 
+  /** The query's own score for the slot that is being scored, which a script may read. */
+  private float ofQuery;
+
   /** {@code filters} has a choice for each of the rescoring's parts, and requires none. */
   FunctionClause(
       Clause query, AnyOf filters, Rescoring rescoring, Segment segment, Scratch scratch) {
-    double most = new FunctionBounds(rescoring, segment).most();
+    double most = new FunctionBounds(rescoring, segment, query.ceiling).most();
     super(AllOf.of(query, filters), ceiling(rescoring, query, most));
     mostFactor = most;
     this.query = query;
@@ -35,7 +39,7 @@ final class FunctionClause extends Scoring {
     this.scratch = scratch;
     functions =
         rescoring.parts().stream()
-            .map(part -> function(part.formula(), segment, scratch.budget))
+            .map(part -> function(part.formula(), scratch.budget))
             .toArray(IntToDoubleFunction[]::new);
   }
 
@@ -83,6 +87,7 @@ final class FunctionClause extends Scoring {
     query.score(slots, count, out);
     scratch.budget.spend(count * functions.length);
     for (int i = 0; i < count; i++) {
+      ofQuery = out[i];
       double factor = Math.min(combined(slots[i]), rescoring.maxBoost());
       double score = Math.min(Float.MAX_VALUE, rescoring.boostMode().join(out[i], factor));
       out[i] = score > 0 ? (float) score : 0;
@@ -120,9 +125,12 @@ final class FunctionClause extends Scoring {
     };
   }
 
-  private static IntToDoubleFunction function(
-      Formula formula, Segment segment, SearchBudget budget) {
+  private IntToDoubleFunction function(Formula formula, SearchBudget budget) {
     return switch (formula) {
+      case Formula.Scripted f -> {
+        var script = new SegmentScript(f.script(), SearchScript.Use.SCORE, segment, scratch);
+        yield slot -> script.value(f, slot, ofQuery);
+      }
       case Formula.One _ -> _ -> 1;
       case Formula.Random f -> {
         NumberField field = f.field() == null ? null : segment.numbers(f.field());

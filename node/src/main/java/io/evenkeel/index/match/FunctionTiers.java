@@ -1,5 +1,7 @@
 package io.evenkeel.index.match;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.index.match.FunctionBounds.Reach;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Boxes;
@@ -10,6 +12,7 @@ import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.Rescoring;
 import io.evenkeel.query.plan.Rescoring.Formula;
 import io.evenkeel.schema.LuceneLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Offers the best matches of a {@code function_score} query. It splits them by one function after
@@ -41,7 +44,7 @@ final class FunctionTiers {
     this.rescoring = rescoring;
     this.segment = segment;
     this.collector = collector;
-    bounds = new FunctionBounds(rescoring, segment);
+    bounds = new FunctionBounds(rescoring, segment, query.ceiling);
     scratch = collector.scratch;
   }
 
@@ -64,6 +67,8 @@ final class FunctionTiers {
         case Formula.Feature f -> splitByNumber(function, f, f.field(), set, count);
         case Formula.FieldValue f -> splitByNumber(function, f, f.field(), set, count);
         case Formula.NumberDecay f -> splitByNumber(function, f, f.field(), set, count);
+        case Formula.Scripted f ->
+            splitByNumber(function, f, requireNonNull(bounds.scripts[function]).lead(), set, count);
         case Formula.DistanceDecay f -> splitByDistance(function, f, set, count);
       }
     }
@@ -89,8 +94,9 @@ final class FunctionTiers {
   }
 
   /** The tiers are ever wider spans of bins, around the origin or from the top down. */
-  private void splitByNumber(int function, Formula formula, String name, Slots set, int count) {
-    NumberField field = segment.numbers(name);
+  private void splitByNumber(
+      int function, Formula formula, @Nullable String name, Slots set, int count) {
+    NumberField field = name == null ? null : segment.numbers(name);
     Bins bins = field == null ? null : field.bins();
     if (bins == null) {
       offer(function + 1, set, count);
@@ -103,10 +109,11 @@ final class FunctionTiers {
     int left = rest.count();
     Slots lacking = scratch.sets.take();
     lacking.setAndNot(set, rest);
-    double ofLacking = FunctionBounds.withoutValue(formula);
+    double ofLacking = bounds.withoutValue(function);
     boolean lackingFirst = ofLacking >= bounds.values[function];
     offer(function + 1, lacking, lackingFirst ? count - left : 0);
-    int from = bestBin(formula, cuts);
+    ScriptBounds script = bounds.scripts[function];
+    int from = script != null && script.falls() ? 0 : bestBin(formula, cuts);
     int to = from;
     for (long span = (long) FIRST_TIER * cuts.below(cuts.size()) / Math.max(1, left) + 1;
         !rest.isEmpty() && !isHopeless();
@@ -119,8 +126,7 @@ final class FunctionTiers {
       offerTier(function, tier, rest);
       bounds.values[function] =
           Math.max(
-              FunctionBounds.most(formula, cuts, 0, from),
-              FunctionBounds.most(formula, cuts, to, cuts.size()));
+              bounds.most(function, cuts, 0, from), bounds.most(function, cuts, to, cuts.size()));
     }
     bounds.values[function] = ofLacking;
     offer(function + 1, lacking, lackingFirst ? 0 : count - left);

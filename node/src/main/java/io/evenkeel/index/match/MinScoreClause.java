@@ -1,6 +1,8 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Slots;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 
 /** The matches of a query that score at least so much. It must score them to know. */
 final class MinScoreClause extends Filter {
@@ -8,10 +10,10 @@ final class MinScoreClause extends Filter {
   private final float least;
   private final boolean scored;
 
-  MinScoreClause(Clause query, float least, boolean scored, Scratch scratch) {
-    super(ASKS_LUCENE, scored ? query.ceiling : 0, scratch);
+  MinScoreClause(Clause query, Node.MinScore node, boolean scored, Scratch scratch) {
+    super(Nodes.mayFail(node) ? MAY_FAIL : ASKS_LUCENE, scored ? query.ceiling : 0, scratch);
     this.query = query;
-    this.least = least;
+    least = node.least();
     this.scored = scored;
   }
 

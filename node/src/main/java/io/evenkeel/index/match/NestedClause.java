@@ -49,7 +49,11 @@ final class NestedClause extends Clause {
   private NestedClause(
       Node.Nested node, List<Children> parts, float ceiling, Compiler compiler, Scratch scratch) {
     Node.Distance radius = radius(node.query());
-    super(radius == null ? READS_SOME_VALUES : cost(radius, parts, compiler), ceiling);
+    super(
+        Nodes.mayFail(node.query())
+            ? MAY_FAIL
+            : radius == null ? READS_SOME_VALUES : cost(radius, parts, compiler),
+        ceiling);
     hasRadius = radius != null;
     mayFail = Nodes.mayFail(node.query());
     this.node = node;

@@ -19,6 +19,7 @@ abstract class Measure {
       case SortKey.Distance k -> new ByDistance(k, false, segment.numbers(k.field()), scratch);
       case SortKey.Distances k -> new ByDistances(k, false, segment, scratch);
       case SortKey.OnPlane k -> new ByDistances(k.distances(), true, segment, scratch);
+      case SortKey.Scripted k -> new ByScript(k, segment, scratch);
       case SortKey.Nested k -> new ByChildren(k, segment, query, scratch);
       case SortKey.Keyword k -> new ByKeyword(k, segment.terms(k.field()), scratch);
       case SortKey.Id k ->

@@ -106,22 +106,26 @@ public final class Explainer {
 
   private Explanation functions(Node.FunctionScore node, float score, ListingFacts listing) {
     Rescoring rescoring = node.rescoring();
+    if (rescoring.parts().getFirst().formula() instanceof Rescoring.Formula.Scripted f
+        && f.ofFactor()) {
+      return match(score, text.of(f), explain(node.query(), listing));
+    }
     List<Explanation> parts = new ArrayList<>();
     for (Rescoring.Part part : rescoring.parts()) {
       if (!Float.isNaN(listing.score(part.filter()))) {
         var unweighted = new Rescoring.Part(Node.ALL, part.formula(), 1);
         parts.add(
             match(
-                valueOf(List.of(part), Rescoring.ScoreMode.FIRST, listing),
+                valueOf(node, List.of(part), Rescoring.ScoreMode.FIRST, listing),
                 "function score, product of:",
                 match(1f, "match filter: " + text.of(part.filter())),
                 match(
-                    valueOf(List.of(unweighted), Rescoring.ScoreMode.FIRST, listing),
+                    valueOf(node, List.of(unweighted), Rescoring.ScoreMode.FIRST, listing),
                     text.of(part.formula())),
                 match(part.weight(), "weight")));
       }
     }
-    float combined = valueOf(rescoring.parts(), rescoring.scoreMode(), listing);
+    float combined = valueOf(node, rescoring.parts(), rescoring.scoreMode(), listing);
     return match(
         score,
         "function score, boost mode [" + NodeText.lower(rescoring.boostMode()) + "] of:",
@@ -137,10 +141,14 @@ public final class Explainer {
   }
 
   private static float valueOf(
-      List<Rescoring.Part> parts, Rescoring.ScoreMode mode, ListingFacts listing) {
+      Node.FunctionScore node,
+      List<Rescoring.Part> parts,
+      Rescoring.ScoreMode mode,
+      ListingFacts listing) {
     return listing.score(
         new Node.FunctionScore(
-            Node.ALL, new Rescoring(parts, mode, Rescoring.BoostMode.REPLACE, Float.MAX_VALUE)));
+            node.query(),
+            new Rescoring(parts, mode, Rescoring.BoostMode.REPLACE, Float.MAX_VALUE)));
   }
 
   private Explanation whyNot(Node node, ListingFacts listing) {

@@ -85,6 +85,7 @@ public final class NodeText {
           "normalized score among the " + n.scores().size() + " best of a hybrid query's part";
       case Node.Blend n -> "(" + of(n.query()) + ") rescored by (" + of(n.other()) + ")";
       case Node.Before n -> (n.unedited() ? "written" : "created") + " before the scroll";
+      case Node.Scripted n -> "script [" + n.script().source() + "]";
       case Node.PastCursor n -> of(n.filter());
       case Node.Pinned n -> of(n.filter());
       case Node.Smallest n -> "min(" + n.field() + "):" + n.text();
@@ -97,6 +98,8 @@ public final class NodeText {
       case Formula.FieldValue f ->
           "field value function: %s(doc['%s'].value * factor=%s)"
               .formatted(lower(f.modifier()), f.field(), f.factor());
+      case Formula.Scripted f ->
+          "script score function, computed with script: " + f.script().source();
       case Formula.Random f ->
           "random score function (field: " + Objects.toString(f.field(), LuceneLayout.ID) + ")";
       case Formula.Feature f ->

@@ -18,10 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The {@code function_score} query, and the two that are special cases of it. */
+/** The {@code function_score} query, and those that are special cases of it. */
 final class FunctionScores {
   private final ParseContext context;
   private final QueryParser queries;
@@ -32,11 +33,32 @@ final class FunctionScores {
   }
 
   Node parse(Options options, float outer) {
+    return withBoostAndMinScore(options, outer, this::rescored);
+  }
+
+  Node scriptScore(Options options, float outer) {
+    return withBoostAndMinScore(options, outer, this::scripted);
+  }
+
+  private Node withBoostAndMinScore(
+      Options options, float outer, BiFunction<Options, Float, Node> parse) {
     options.get("min_score"); // Read now, so that it is not taken for a function.
     float boost = ParseContext.boost(options, outer);
     // As in Lucene, a boost of 0 changes no match, and makes every score 0 whatever the functions.
-    Node query = context.withMinScore(options, given -> rescored(given, boost == 0 ? 1 : boost));
+    Node query = context.withMinScore(options, given -> parse.apply(given, boost == 0 ? 1 : boost));
     return boost == 0 ? Nodes.unscored(query) : query;
+  }
+
+  /** Unlike a {@code function_score}'s, its boost applies to the result and not to the query. */
+  private Node scripted(Options options, float boost) {
+    Node query = queries.parse(options.require("query"), 1);
+    var part = new Rescoring.Part(Node.ALL, Scripts.formula(context, options), boost);
+    var rescoring =
+        new Rescoring(
+            List.of(part), Rescoring.ScoreMode.FIRST, Rescoring.BoostMode.REPLACE, Float.MAX_VALUE);
+    return query instanceof Node.None
+        ? query
+        : new Node.FunctionScore(query, Scripts.factored(rescoring));
   }
 
   private Node rescored(Options options, float boost) {
@@ -61,7 +83,8 @@ final class FunctionScores {
     // OpenSearch applies a lone, unfiltered function as it is, whatever the mode.
     boolean lone = parts.size() == 1 && parts.getFirst().filter() instanceof Node.All;
     var mode = lone ? Rescoring.ScoreMode.FIRST : scoreMode;
-    return new Node.FunctionScore(query, new Rescoring(parts, mode, boostMode, maxBoost));
+    return new Node.FunctionScore(
+        query, Scripts.factored(new Rescoring(parts, mode, boostMode, maxBoost)));
   }
 
   /** A filter that picks the listings whose scores change. */
@@ -154,6 +177,11 @@ final class FunctionScores {
     float weight = nonNegative(options, "weight", 1);
     if (options.has("field_value_factor")) {
       return new Rescoring.Part(filter, fieldValue(options.object("field_value_factor")), weight);
+    } else if (options.has("script_score")) {
+      Options function = options.object("script_score");
+      Formula formula = Scripts.formula(context, function);
+      function.finish();
+      return new Rescoring.Part(filter, formula, weight);
     } else if (options.has("random_score")) {
       return new Rescoring.Part(filter, random(options.object("random_score")), weight);
     }

@@ -47,9 +47,11 @@ public final class NullOptions {
     boolean bounded = BOUNDS.stream().anyMatch(json::hasNonNull);
     for (Map.Entry<String, JsonNode> option : json.properties()) {
       String key = option.getKey();
-      boolean listing = key.equals("doc") && (name.equals("like") || name.equals("unlike"));
+      boolean data =
+          (key.equals("doc") && (name.equals("like") || name.equals("unlike")))
+              || (key.equals("params") && name.equals("script") && option.getValue().isObject());
       String found =
-          listing || (bounded && BOUNDS.contains(key) && option.getValue().isNull())
+          data || (bounded && BOUNDS.contains(key) && option.getValue().isNull())
               ? null
               : first(key, option.getValue());
       if (found != null) {

@@ -70,6 +70,7 @@ public final class QueryParser {
       case "constant_score" ->
           Nodes.constant(parse(options.require("filter"), 1), ParseContext.boost(options, boost));
       case "function_score" -> new FunctionScores(context, this).parse(options, boost);
+      case "script_score" -> new FunctionScores(context, this).scriptScore(options, boost);
       case "nested" ->
           NestedQuery.parse(context, this, options, ParseContext.boost(options, boost));
       case "query_string" ->
@@ -119,6 +120,7 @@ public final class QueryParser {
       case "terms" -> constant(options, boost, () -> values.terms(options));
       case "ids" -> constant(options, boost, () -> values.ids(options));
       case "exists" -> constant(options, boost, () -> values.exists(options.text("field")));
+      case "script" -> constant(options, boost, () -> Scripts.filter(context, options));
       case "geo_distance" -> constant(options, boost, () -> GeoQueries.distance(context, options));
       case "geo_polygon" -> constant(options, boost, () -> GeoQueries.polygon(context, options));
       case "geo_bounding_box" -> constant(options, boost, () -> GeoQueries.box(context, options));

@@ -82,6 +82,7 @@ public final class SortParser {
               // A float would lose the statistics' version, which is in the further digits.
               value -> DoubleNode.valueOf(value.asDouble()),
               json -> SortValue.of(stored(NumberKind.DOUBLE, json)));
+      case "_script" -> Scripts.sort(context, options, descending);
       case "_id", "_doc" ->
           new SortField(
               new SortKey.Id(descending),

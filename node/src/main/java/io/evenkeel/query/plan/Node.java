@@ -210,6 +210,10 @@ public sealed interface Node {
   @Since(PinnedView.LEVEL)
   record Pinned(PinnedView view, long search, Node filter) implements Node {}
 
+  /** Those for which the script is true. */
+  @Since(Script.LEVEL)
+  record Scripted(Script script) implements Node {}
+
   /** Those with these ids, each with its own score. */
   record Listed(Map<String, Float> scores) implements Node {}
 

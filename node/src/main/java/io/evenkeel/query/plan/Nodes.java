@@ -135,8 +135,7 @@ public final class Nodes {
           n.must().stream().anyMatch(Nodes::weighsWords)
               || n.should().stream().anyMatch(Nodes::weighsWords);
       case Node.DisMax n -> n.choices().stream().anyMatch(Nodes::weighsWords);
-      case Node.FunctionScore n ->
-          n.rescoring().boostMode() != Rescoring.BoostMode.REPLACE && weighsWords(n.query());
+      case Node.FunctionScore n -> n.rescoring().readsScore() && weighsWords(n.query());
       case Node.MinScore n -> weighsWords(n.query());
       case Node.Nested n -> n.mode() != Node.Nested.Mode.NONE && weighsWords(n.query());
       case Node.Blend n -> weighsWords(n.query()) || weighsWords(n.other());
@@ -153,12 +152,14 @@ public final class Nodes {
                   .anyMatch(
                       part ->
                           part.formula() instanceof Rescoring.Formula.FieldValue
+                              || part.formula() instanceof Rescoring.Formula.Scripted
                               || mayFail(part.filter()));
       case Node.Bool n ->
           Stream.of(n.must(), n.should(), n.filter(), n.mustNot())
               .flatMap(List::stream)
               .anyMatch(Nodes::mayFail);
       case Node.DisMax n -> n.choices().stream().anyMatch(Nodes::mayFail);
+      case Node.Scripted _ -> true;
       case Node.Constant n -> mayFail(n.filter());
       case Node.PastCursor n -> mayFail(n.filter());
       case Node.MinScore n -> mayFail(n.query());

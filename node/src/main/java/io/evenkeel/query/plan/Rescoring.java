@@ -1,6 +1,7 @@
 package io.evenkeel.query.plan;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.wire.Since;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Rescoring(
     List<Part> parts, ScoreMode scoreMode, BoostMode boostMode, float maxBoost) {
+  /** Whether the query's own score has a part in the result. */
+  public boolean readsScore() {
+    return boostMode != BoostMode.REPLACE
+        || parts.stream()
+            .anyMatch(
+                part -> part.formula instanceof Formula.Scripted f && f.script().readsScore());
+  }
+
   /** A function, its weight, and the listings that it applies to. */
   public record Part(Node filter, Formula formula, float weight) {}
 
@@ -66,6 +75,15 @@ public record Rescoring(
     /** Falls with the metres to the field's nearest point. 1 without a point. */
     record DistanceDecay(String field, double latitude, double longitude, Curve curve)
         implements Formula {}
+
+    /**
+     * What a script gives.
+     *
+     * @param ofFactor whether to leave out the script's last step, in which it joins the query's
+     *     score just as the boost mode does
+     */
+    @Since(Script.LEVEL)
+    record Scripted(Script script, boolean ofFactor) implements Formula {}
   }
 
   /** What is done to a field's value before it joins a score. */

@@ -16,6 +16,7 @@ public sealed interface SortKey {
   default boolean hasText() {
     return this instanceof Keyword
         || this instanceof Id
+        || (this instanceof Scripted scripted && scripted.text())
         || this instanceof NumberAsText
         || (this instanceof Nested nested && nested.key().hasText());
   }
@@ -102,6 +103,10 @@ public sealed interface SortKey {
       return distances.descending();
     }
   }
+
+  /** The value is that of the script's text, or of its double. */
+  @Since(Script.LEVEL)
+  record Scripted(Script script, boolean text, boolean descending) implements SortKey {}
 
   /** The value is {@code SortValue.of(id)}. */
   record Id(boolean descending) implements SortKey {}

@@ -124,7 +124,7 @@ final class RescoredValues extends DoubleValuesSource {
   private static Values values(Formula formula, LeafReader reader) throws IOException {
     return switch (formula) {
       case Formula.One _ -> _ -> 1;
-      case Formula.Random _, Formula.Feature _ ->
+      case Formula.Random _, Formula.Feature _, Formula.Scripted _ ->
           throw new IllegalArgumentException("it has no reference: " + formula);
       case Formula.FieldValue f -> {
         SortedNumericDocValues values = DocValues.getSortedNumeric(reader, f.field());

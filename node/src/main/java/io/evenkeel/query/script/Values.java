@@ -1,0 +1,102 @@
+package io.evenkeel.query.script;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a script computes with: null, booleans, Java's four types of number, strings, times and
+ * points. Lists and maps are Jackson's, so what a script does not touch stays as it was written.
+ */
+final class Values {
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  record Point(double lat, double lon) {}
+
+  private Values() {}
+
+  static @Nullable Object of(@Nullable JsonNode json) {
+    if (json == null || json.isNull()) {
+      return null;
+    } else if (json.isBigInteger()) {
+      throw new ScriptException("scripts cannot read a whole number that is too large for a long");
+    } else if (json.isNumber()) {
+      return json.isBigDecimal() ? (Number) json.doubleValue() : json.numberValue();
+    }
+    return json.isTextual() ? json.textValue() : json.isBoolean() ? json.booleanValue() : json;
+  }
+
+  static JsonNode json(@Nullable Object value) {
+    return switch (value) {
+      case null -> NODES.nullNode();
+      case JsonNode json -> json;
+      case Integer n -> NODES.numberNode(n.intValue());
+      case Long n -> NODES.numberNode(n.longValue());
+      case Float n -> NODES.numberNode(n.floatValue());
+      case Double n -> NODES.numberNode(n.doubleValue());
+      case Boolean b -> NODES.booleanNode(b);
+      default -> NODES.textNode(text(value));
+    };
+  }
+
+  static Number number(@Nullable Object value) {
+    return as(Number.class, value, "a number");
+  }
+
+  static String string(@Nullable Object value) {
+    return as(String.class, value, "a string");
+  }
+
+  static int index(@Nullable Object value) {
+    return as(Integer.class, value, "an int");
+  }
+
+  static Instant instant(@Nullable Object value) {
+    return value instanceof ZonedDateTime date
+        ? date.toInstant()
+        : as(Instant.class, value, "a date");
+  }
+
+  static <T> T as(Class<T> type, @Nullable Object value, String wanted) {
+    if (!type.isInstance(value)) {
+      throw new ScriptException("the script needs " + wanted + ", but has " + describe(value));
+    }
+    return Objects.requireNonNull(type.cast(value));
+  }
+
+  /** Its type alone, since an error must not show a value. */
+  static String describe(@Nullable Object value) {
+    return switch (value) {
+      case null -> "[null]";
+      case JsonNode json -> json.isArray() ? "[List]" : "[Map]";
+      default -> "[" + value.getClass().getSimpleName() + "]";
+    };
+  }
+
+  static String text(@Nullable Object value) {
+    if (value instanceof JsonNode || value instanceof Point) {
+      throw new ScriptException("scripts cannot turn a " + describe(value) + " into a string");
+    }
+    return String.valueOf(value);
+  }
+
+  /** Java's {@code equals}, by which an int is never a long. */
+  static boolean same(@Nullable Object a, @Nullable Object b, Frame frame) {
+    if (a instanceof JsonNode x && b instanceof JsonNode y) {
+      frame.visit(x, null);
+      frame.visit(y, null);
+      return x.equals((p, q) -> p.isValueNode() && Objects.equals(of(p), of(q)) ? 0 : 1, y);
+    }
+    return Objects.equals(a, b);
+  }
+
+  static Object combined(Operator operator, @Nullable Object a, @Nullable Object b, Frame frame) {
+    if (operator == Operator.ADD && (a instanceof String || b instanceof String)) {
+      return frame.made(text(a).concat(text(b)));
+    }
+    return operator.onNumbers(number(a), number(b));
+  }
+}
