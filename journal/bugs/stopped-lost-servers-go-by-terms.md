@@ -9,7 +9,7 @@ Kind: lost data
 
 **Cause.** The map had not forked, so `Leftovers` went by terms. A write made apart has the old term, however late it is.
 
-**Fix.** In a group that lost two holders, whatever differs is contested, unless the store proves that its last write came before the declaration. The proof is the file `CLEAN-STOP`. A server writes it once it has stopped taking writes and the leading coordinator's map shows that it is not lost. It deletes it before it joins again, and a checkpoint gets its own.
+**Fix.** In a group that lost two holders, whatever differs is contested, unless the store proves that its last write came before the declaration. The proof is the file `CLEAN-STOP`. A server writes it once it has stopped taking writes and the leading coordinator's map shows that it is not lost. It names the run, and counts only while the store's kept map names that run too. At first it was empty, and deleted before the next join; but a release that does not know the file leaves it there. A checkpoint gets its own. `Trust` is the one value that comes of all this.
 
 | Also considered | Why not |
 |---|---|
@@ -20,4 +20,4 @@ Kind: lost data
 **Test.** `LeftoversTest.aWriteThatTwoLostHoldersMayHaveTakenApartIsContested` and the three after it, and `ReturnedServerIT.soDoesOneThatWasKilledBeforeItLearnedOfIt`, in which a pause stands for the partition. No test takes the write behind a real one.
 
 **Cost.** Two holders that crashed, or were stopped by an earlier release, and return after being declared lost, also set aside the old copies of what has since been edited or deleted. A stop takes up to 1 s longer when no coordinator answers.
-Writes to an index that the cluster has deleted meanwhile are still not set aside.
+An index that the cluster has deleted meanwhile is set aside whole, in the groups that may have had writes apart or lost every holder. A deposed coordinator confirms no stop (`CleanStopTest`).

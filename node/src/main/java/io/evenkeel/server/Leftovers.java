@@ -72,7 +72,12 @@ final class Leftovers {
       return crc.getValue();
     }
 
-    Age ageOf(Listing own) {
+    Age ageOf(Listing own, Trust trust) {
+      Age byTerms = trust == Trust.NONE ? Age.NOT_NEWER : ageByTerms(own);
+      return trust == Trust.FULL || byTerms != Age.NOT_NEWER ? byTerms : ageByContent(own);
+    }
+
+    private Age ageByTerms(Listing own) {
       if (external && own.external() && version != own.version()) {
         return version < own.version() ? Age.NEWER : Age.NOT_NEWER;
       } else if (term != own.term() ? term < own.term() : seqNo < own.seqNo()) {
@@ -84,14 +89,7 @@ final class Leftovers {
       return !deleted && mayBeOlder ? Age.CONTESTED : Age.NOT_NEWER;
     }
 
-    /** Terms can show that a write made apart is the newer, but never that it is the older. */
-    Age ageOfApart(Listing own) {
-      Age byTerms = ageOf(own);
-      return byTerms == Age.NOT_NEWER ? ageOfForked(own) : byTerms;
-    }
-
-    /** Terms and the cluster's own versions say nothing of a write in another history. */
-    Age ageOfForked(Listing own) {
+    private Age ageByContent(Listing own) {
       if (own.external() && (external || equals(NEVER)) && version < own.version()) {
         return Age.NEWER;
       } else if (checksum == checksumOf(own) || (deleted && own.deleted())) {
@@ -102,7 +100,7 @@ final class Leftovers {
   }
 
   /** One index's listings of a copy here that now belong to one group. */
-  private record Piece(int own, int heir, long indexId) {}
+  private record Piece(int own, int heir, long indexId, Trust trust) {}
 
   /** Asks a server for a page, and gives null if it does not answer. */
   interface Servers {
@@ -114,8 +112,7 @@ final class Leftovers {
   private final ClusterMap kept;
   private final @Nullable ServerInfo formerSelf;
   private final Servers servers;
-  private final boolean stoppedCleanly;
-  private boolean forked;
+  private Trust trust;
 
   /** The server that has shown what it has of each piece. That proves nothing once it is gone. */
   private final Map<Piece, Integer> witnesses = new HashMap<>();
@@ -128,19 +125,9 @@ final class Leftovers {
   /**
    * Takes this server's data folder and name. The store must still have the map that it was written
    * under.
-   *
-   * @param forked whether its writes are of another history than the cluster's
-   * @param stoppedCleanly whether the store has the note of a {@link CleanStop}
    */
-  Leftovers(
-      RecordStore store,
-      Path data,
-      String name,
-      Servers servers,
-      boolean forked,
-      boolean stoppedCleanly) {
-    this.stoppedCleanly = stoppedCleanly;
-    this.forked = forked;
+  Leftovers(RecordStore store, Path data, String name, Servers servers, Trust trust) {
+    this.trust = trust;
     this.store = store;
     this.data = SetAside.in(data);
     this.servers = servers;
@@ -148,33 +135,8 @@ final class Leftovers {
     formerSelf = kept.serverNamed(name);
   }
 
-  /** For a server that was running when it was declared lost. */
-  void allowForWritesApart(ClusterMap map) {
-    if (!forked
-        && formerSelf != null
-        && kept.groupsOf(formerSelf.id()).stream()
-            .anyMatch(group -> mayHaveWrittenApart(group, map))) {
-      forked = true;
-      witnesses.clear();
-    }
-  }
-
-  /**
-   * Two lost holders could take writes beside the cluster, with no coordinator and so with no fork
-   * of the map. Such a write has an old term, however late it was made.
-   */
-  private boolean mayHaveWrittenApart(Group before, ClusterMap map) {
-    return !stoppedCleanly
-        && wentOnWithout(before, map)
-        && before.holders().size() - map.holdersLeft(before).size() >= 2;
-  }
-
-  private Group keptGroupOf(int own) {
-    return kept.group(kept.ranges().ancestorOf(own));
-  }
-
-  boolean isForked() {
-    return forked;
+  Trust trust() {
+    return trust;
   }
 
   boolean foundAny() {
@@ -184,18 +146,38 @@ final class Leftovers {
   /** Compares what it can, and says whether that was all. */
   boolean compare(ClusterMap map) {
     // An earlier checkpoint of a server that was disowned may be of the same fork.
-    forked |= MapMerger.conflict(map, kept) != null;
+    if (MapMerger.conflict(map, kept) != null) {
+      trust = Trust.NONE;
+    }
     boolean done = true;
     for (int own : kept.laidOut() ? store.groups() : List.<Integer>of()) {
-      if (forked || wentOnWithout(keptGroupOf(own), map)) {
-        for (IndexInfo index : (forked ? kept : map).indexes()) {
-          for (int heir : heirsOf(own, index.id(), map)) {
-            done &= compare(new Piece(own, heir, index.id()), map);
+      Group before = kept.group(kept.ranges().ancestorOf(own));
+      if (trust == Trust.NONE || wentOnWithout(before, map)) {
+        for (long indexId : indexesToCompare(before, map)) {
+          for (int heir : heirsOf(own, indexId, map)) {
+            done &= compare(new Piece(own, heir, indexId, trustIn(before, map)), map);
           }
         }
       }
     }
     return done;
+  }
+
+  /** A write takes two servers, so one lost holder cannot have taken any apart from the rest. */
+  private Trust trustIn(Group before, ClusterMap map) {
+    int lost = before.holders().size() - map.holdersLeft(before).size();
+    return trust == Trust.ONLY_IF_NEWER && lost < 2 ? Trust.FULL : trust;
+  }
+
+  /** An index that has been deleted counts too, unless the cluster had all its writes till then. */
+  private List<Long> indexesToCompare(Group before, ClusterMap map) {
+    boolean hadAll = trustIn(before, map) == Trust.FULL && !map.holdersLeft(before).isEmpty();
+    return Stream.concat(
+            trust == Trust.NONE ? Stream.empty() : map.indexes().stream(),
+            hadAll ? Stream.empty() : kept.indexes().stream())
+        .map(IndexInfo::id)
+        .distinct()
+        .toList();
   }
 
   private boolean wentOnWithout(Group before, ClusterMap map) {
@@ -224,9 +206,10 @@ final class Leftovers {
     if (witness != null && map.server(witness).state() != ServerInfo.State.GONE) {
       return true;
     }
-    if (forked && !isShared(piece.indexId, map)) {
+    if (!isShared(piece.indexId, map)) {
       if (unshared.add(piece)) {
         setAside(piece, map, Map.of(), Age.NEWER, "");
+        var _ = SetAside.writeCatalog(data, kept);
       }
       return true;
     }
@@ -245,19 +228,18 @@ final class Leftovers {
   /** Each side of a fork can give the same id to an index of its own. */
   private boolean isShared(long indexId, ClusterMap map) {
     IndexInfo theirs = map.index(indexId);
+    if (theirs == null || trust != Trust.NONE) {
+      return theirs != null;
+    }
     IndexInfo own = requireNonNull(kept.index(indexId));
-    return theirs != null
-        && theirs.createdMillis() == own.createdMillis()
+    return theirs.createdMillis() == own.createdMillis()
         && theirs.name().equals(own.name());
   }
 
   private void setAside(
       Piece piece, ClusterMap map, Map<String, Written> theirs, Age age, String suffix) {
     Function<Listing, Written> there = own -> theirs.getOrDefault(own.id(), Written.NEVER);
-    boolean apart = !forked && mayHaveWrittenApart(keptGroupOf(piece.own), map);
-    BiFunction<Written, Listing, Age> rule =
-        forked ? Written::ageOfForked : apart ? Written::ageOfApart : Written::ageOf;
-    Predicate<Listing> ofAge = own -> rule.apply(there.apply(own), own) == age;
+    Predicate<Listing> ofAge = own -> there.apply(own).ageOf(own, piece.trust) == age;
     Predicate<Listing> deletes = own -> own.deleted() && !there.apply(own).deleted;
     Predicate<Listing> edits =
         own ->

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapMerger;
+import io.evenkeel.map.Replica;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.rescue.Rescue;
 import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.RecordStore;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
@@ -52,7 +55,6 @@ final class OldCopies implements AutoCloseable {
   void compareOrKeep(RecordStore store, ClusterMap map) {
     ClusterMap kept = new KeptMap(store).read(name);
     Path records = data.resolve(ServerNode.RECORDS);
-    boolean clean = CleanStop.isNoted(records);
     if (MapMerger.disowns(map, kept, name)) {
       LOG.error(
           "This server's fork of the map was declared lost. Its catalog is in the data folder's {}",
@@ -60,26 +62,39 @@ final class OldCopies implements AutoCloseable {
       keepAsFork(store);
       // Both sides have given the same places in their logs to different entries.
       new KeptMap(store).startOver(name, map);
-    } else if (!new Leftovers(store, data, name, servers, false, clean).compare(map)) {
-      keep(store, PREFIX + kept.version(), clean);
+    } else if (!leftoversOf(store, records).compare(map)) {
+      Path folder = keep(store, PREFIX + kept.version());
+      cleanlyStopped(store, records).ifPresent(run -> CleanStop.note(folder, run));
     }
-    CleanStop.forget(records);
+  }
+
+  /** Takes a store and its folder. */
+  private Leftovers leftoversOf(RecordStore store, Path folder) {
+    Trust trust =
+        folder.toString().endsWith(FORKED)
+            ? Trust.NONE
+            : cleanlyStopped(store, folder).isPresent() ? Trust.FULL : Trust.ONLY_IF_NEWER;
+    return new Leftovers(store, data, name, servers, trust);
+  }
+
+  private Optional<Replica> cleanlyStopped(RecordStore store, Path folder) {
+    return Optional.ofNullable(new KeptMap(store).read(name).serverNamed(name))
+        .map(ServerInfo::replica)
+        .filter(run -> CleanStop.isNoted(folder, run));
   }
 
   /** Has the store's present listings compared by their content, in this run or a later one. */
   void keepAsFork(RecordStore store) {
-    keep(store, PREFIX + new KeptMap(store).read(name).version() + FORKED, false);
+    keep(store, PREFIX + new KeptMap(store).read(name).version() + FORKED);
   }
 
-  private void keep(RecordStore store, String folderName, boolean stoppedCleanly) {
+  private Path keep(RecordStore store, String folderName) {
     Path folder = home().resolve(folderName);
     if (Files.notExists(folder)) {
       store.checkpoint(folder);
-      if (stoppedCleanly) {
-        CleanStop.note(folder);
-      }
     }
     LOG.warn("This server keeps its old copies in {} until their groups answer", folder);
+    return folder;
   }
 
   /**
@@ -133,9 +148,7 @@ final class OldCopies implements AutoCloseable {
   private Checkpoint open(Path folder) {
     RecordStore store = Rescue.openStore(folder, clusterId);
     try {
-      boolean forked = folder.toString().endsWith(FORKED);
-      return new Checkpoint(
-          store, new Leftovers(store, data, name, servers, forked, CleanStop.isNoted(folder)));
+      return new Checkpoint(store, leftoversOf(store, folder));
     } catch (StoreException e) {
       store.close();
       throw e;

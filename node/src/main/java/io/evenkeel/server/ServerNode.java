@@ -210,14 +210,12 @@ public final class ServerNode implements AutoCloseable {
   /** Nobody asks a server that is gone, so health could not tell of what it has set aside. */
   private void rejoinIfNeeded() {
     try (var old = new OldCopies(node.data(), cluster.clusterId(), node.name(), this::scan)) {
-      var leftovers = new Leftovers(store, node.data(), node.name(), this::scan, false, false);
+      var leftovers = new Leftovers(store, node.data(), node.name(), this::scan, Trust.ONLY_IF_NEWER);
       while (!closed && !leftovers.foundAny()) {
-        leftovers.allowForWritesApart(maps.current());
         var _ = leftovers.compare(maps.current());
         Platform.parkNanos(COMPARISON_PAUSE.toNanos());
       }
-      leftovers.allowForWritesApart(maps.current());
-      if (leftovers.isForked() && !closed) {
+      if (leftovers.trust() == Trust.NONE && !closed) {
         old.keepAsFork(store);
       }
       fail(new StoreException("it was declared lost, and has writes that the cluster lacks", null));

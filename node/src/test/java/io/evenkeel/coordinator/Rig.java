@@ -23,16 +23,16 @@ import java.util.function.BooleanSupplier;
 /**
  * Simulated coordinators, a client of theirs, and servers that only register and follow the map.
  */
-final class Rig {
+public final class Rig {
   /** A node that follows the map. */
-  record Follower(SimNode node, MapFollower maps, RemoteCoordinators coordinators) {}
+  public record Follower(SimNode node, MapFollower maps, RemoteCoordinators coordinators) {}
 
-  final SimWorld world;
+  public final SimWorld world;
   final ClusterConfig cluster;
-  final SimCoordinators coordinators;
+  public final SimCoordinators coordinators;
   final Follower client;
 
-  Rig(long seed, int coordinatorCount) {
+  public Rig(long seed, int coordinatorCount) {
     this(seed, SimCoordinators.cluster(coordinatorCount, 3, 6, 3));
   }
 
@@ -53,7 +53,7 @@ final class Rig {
     return new Follower(node, maps, new RemoteCoordinators(cluster, maps, node, node.calls()));
   }
 
-  Follower server(int i) {
+  public Follower server(int i) {
     return server(i, false);
   }
 
@@ -95,18 +95,18 @@ final class Rig {
     return server;
   }
 
-  void await(String what, BooleanSupplier condition) {
+  public void await(String what, BooleanSupplier condition) {
     assertThat(world.runUntil(condition, Duration.ofSeconds(60)))
         .as("seed %d: waiting for %s", world.seed(), what)
         .isTrue();
   }
 
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     await("a reply", future::isDone);
     return future.join();
   }
 
-  Outcome submit(Command command) {
+  public Outcome submit(Command command) {
     return await(client.coordinators().submit(command));
   }
 
@@ -120,7 +120,7 @@ final class Rig {
   }
 
   /** The leader's map, once there is one. */
-  ClusterMap leadersMap() {
+  public ClusterMap leadersMap() {
     await("a leader", () -> coordinators.leader() >= 0);
     return coordinators.get(coordinators.leader()).map();
   }

@@ -87,8 +87,7 @@ class LeftoversTest {
             data,
             "server-0",
             (server, _) -> new ScanPage(server.id() == 1 ? List.of(listing) : List.of(), null),
-            false,
-            false);
+            Trust.ONLY_IF_NEWER);
     assertThat(leftovers.compare(state.map())).isTrue();
     assertThat(leftovers.foundAny()).isFalse();
 
@@ -166,12 +165,56 @@ class LeftoversTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void afterACleanStopItIsMerelyOld(boolean viaCheckpoint) throws IOException {
-    CleanStop.note(data.resolve("records"));
+    noteACleanStop();
     loseTheOtherHolder();
     goOnEmpty();
 
     assertThat(compareWithALaterEdit(viaCheckpoint)).isEmpty();
-    assertThat(CleanStop.isNoted(data.resolve("records"))).as("for the next run").isFalse();
+  }
+
+  @Test
+  void aCleanStopProvesNothingOnceAnotherRunHasUsedTheStore() throws IOException {
+    noteACleanStop();
+    var later = new MapState(2, MapState.Snapshot.of(new KeptMap(store).read("server-0")));
+    Command.RegisterServer first = FirstAssignment.exampleServer(0);
+    var _ =
+        later.apply(
+            List.of(
+                new Command.RegisterServer(
+                    first.name(), first.address(), first.machine(), first.zone(), 77)));
+    new KeptMap(store).write("server-0", later.map());
+    store.sync().join();
+    loseTheOtherHolder();
+    goOnEmpty();
+
+    assertThat(compareWithALaterEdit(false)).containsExactly(lineOf("a", 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIndexThatWasDeletedWithoutItsLostListingsIsSetAside(boolean stoppedCleanly)
+      throws IOException {
+    if (stoppedCleanly) {
+      noteACleanStop();
+    }
+    long version = new KeptMap(store).read("server-0").version();
+    loseTheOtherHolder();
+    goOnEmpty();
+    apply(new Command.DeleteIndex(listing.indexId()));
+
+    assertThat(compareWith(SILENT)).containsExactly(lineOf("a", 1));
+    assertThat(data.resolve("unconfirmed/catalog-" + version + ".json")).content().contains("jobs");
+  }
+
+  @Test
+  void oneThatWasDeletedWithAllItsListingsIsNot() throws IOException {
+    apply(new Command.DeleteIndex(listing.indexId()));
+
+    assertThat(compareWith(SILENT)).isEmpty();
+  }
+
+  private void noteACleanStop() {
+    CleanStop.note(data.resolve("records"), state.map().server(0).replica());
   }
 
   @Test
@@ -188,10 +231,10 @@ class LeftoversTest {
 
     CleanStop.noteIfConfirmed(records, map.server(1).replica(), maps, silent);
     CleanStop.noteIfConfirmed(records, map.server(0).replica(), maps, maps);
-    assertThat(CleanStop.isNoted(records)).isFalse();
+    assertThat(records.resolve("CLEAN-STOP")).doesNotExist();
 
     CleanStop.noteIfConfirmed(records, map.server(1).replica(), maps, maps);
-    assertThat(CleanStop.isNoted(records)).isTrue();
+    assertThat(CleanStop.isNoted(records, map.server(1).replica())).isTrue();
   }
 
   private List<String> compareWithALaterEdit(boolean viaCheckpoint) throws IOException {
