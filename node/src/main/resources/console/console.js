@@ -97,7 +97,7 @@ function showServers(all, silent) {
 function stateOf(server, silent) {
   const state = server.state.toLowerCase();
   if (state !== "up") {
-    return state;
+    return server.retired ? "retired" : state;
   }
   if (silent.has(server.name)) {
     return "silent";

@@ -150,7 +150,7 @@ final class StatusCommand implements Runnable {
   private static String stateOf(JsonNode server) {
     return server.path("filling").asBoolean()
         ? "filling"
-        : server.path("state").asText().toLowerCase(Locale.ROOT);
+        : server.path("retired").asBoolean() ? "retired" : server.path("state").asText().toLowerCase(Locale.ROOT);
   }
 
   private static boolean isHealthy(JsonNode server) {

@@ -115,9 +115,19 @@ public record Health(
     return of(map, 0).withFilling(map).status() == Status.GREEN;
   }
 
-  /** This health, but no better than yellow while a server is down, even one that is replaced. */
+  /** The servers that are down, and that no group needs any more. Each may yet return. */
+  public static List<Integer> retired(ClusterMap map) {
+    return servers(map, State.DOWN).stream().filter(id -> map.groupsOf(id).isEmpty()).toList();
+  }
+
+  private static List<Integer> missed(ClusterMap map) {
+    List<Integer> retired = retired(map);
+    return servers(map, State.DOWN).stream().filter(id -> !retired.contains(id)).toList();
+  }
+
+  /** This health, but no better than yellow while a server is down and is not retired. */
   public Health withDownServers(ClusterMap map) {
-    return status == Status.GREEN && !servers(map, State.DOWN).isEmpty()
+    return status == Status.GREEN && !missed(map).isEmpty()
         ? new Health(
             Status.YELLOW, problems, groups, wholeGroups, unwritableGroups, unreadableGroups)
         : this;
@@ -269,12 +279,8 @@ public record Health(
   }
 
   private static void describeServers(ClusterMap map, List<String> out) {
-    List<Integer> down = servers(map, State.DOWN);
-    if (!down.isEmpty() && groups(map, g -> down.stream().anyMatch(g::involves)).isEmpty()) {
-      out.add(
-          "Down: %s. Other servers have taken over. Start them, or use declare-lost."
-              .formatted(names(map, down)));
-    } else if (!down.isEmpty()) {
+    List<Integer> down = missed(map);
+    if (!down.isEmpty()) {
       out.add(
           "Down: %s. Neighbours answer in their place, and after a grace period their groups are"
                   .formatted(names(map, down))

@@ -81,6 +81,20 @@ class HealthTest {
     assertThat(Health.of(growing, 4).status()).isEqualTo(Status.YELLOW);
   }
 
+  @Test
+  void aDeadServerIsRetiredOnceNoGroupNeedsItAndHealthIsThenGreen() {
+    var state = new MapState(3, MapState.Snapshot.of(layOut(4, List.of(0, 1, 2))));
+    state.apply(List.of(new Command.MarkServer(state.map().server(3).replica(), false)));
+    ClusterMap whole = state.map();
+    Health health = Health.of(whole, 4).withDownServers(whole).withFilling(whole).withZones(whole);
+    assertThat(health.status()).isEqualTo(Status.GREEN);
+    assertThat(health.problems()).isEmpty();
+
+    state.apply(List.of(new Command.MarkServer(state.map().server(2).replica(), false)));
+    assertThat(Health.retired(state.map())).containsExactly(3);
+    assertThat(Health.of(state.map(), 4).problems()).anyMatch(it -> it.startsWith("Down: server-2."));
+  }
+
   private static MapState handingOver(List<Integer> from, List<Integer> to) {
     var state = new MapState(3, MapState.Snapshot.of(layOut(4, from)));
     state.apply(List.of(new Command.SetMembers(0, from, to)));

@@ -1,4 +1,5 @@
 package io.evenkeel.rest.cluster;
+import io.evenkeel.map.Health;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** A server, and how many groups it is a member of, is in sync in, and leads. */
-record ServerRow(ServerInfo server, int groups, int inSyncGroups, int leads) {
+record ServerRow(ServerInfo server, int groups, int inSyncGroups, int leads, boolean retired) {
   /** One for each server that is not gone. It reads the groups once. */
   static List<ServerRow> all(ClusterMap map) {
     int[] groups = new int[map.servers().size()];
@@ -21,10 +22,11 @@ record ServerRow(ServerInfo server, int groups, int inSyncGroups, int leads) {
         inSync[member] += map.serves(member, group) ? 1 : 0;
       }
     }
+    List<Integer> retired = Health.retired(map);
     return Coordination.members(map).stream()
         .map(
             server ->
-                new ServerRow(server, groups[server.id()], inSync[server.id()], leads[server.id()]))
+                new ServerRow(server, groups[server.id()], inSync[server.id()], leads[server.id()], retired.contains(server.id())))
         .toList();
   }
 

@@ -116,6 +116,7 @@ public record Status(
             .put("zone", server.zone())
             .put("state", row.state())
             .put("filling", server.fillsNow())
+            .put("retired", row.retired())
             .put("address", server.address().toString())
             .put("groups", row.groups())
             .put("in_sync_groups", row.inSyncGroups())

@@ -25,7 +25,7 @@ final class Soundness {
     boolean inSync =
         groups > 0
             && status.at("/groups/whole").asInt() == groups
-            && servers.stream().noneMatch(server -> server.path("state").asText().equals("down"))
+            && servers.stream().noneMatch(Soundness::isMissed)
             && allVote(status);
     if (!inSync) {
       return false;
@@ -40,6 +40,10 @@ final class Soundness {
       }
     }
     return !newcomerFills;
+  }
+
+  private static boolean isMissed(JsonNode server) {
+    return server.path("state").asText().equals("down") && !server.path("retired").asBoolean();
   }
 
   static boolean anyFills(JsonNode status) {
