@@ -129,6 +129,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private ClusterMap lastMap = ClusterMap.EMPTY;
   private List<Integer> up = List.of();
   private int filling;
+  private boolean hasOpenedGroups;
   private long movedWhenSteered;
 
   private PlacementService(ClusterConfig cluster, Host host) {
@@ -282,7 +283,11 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   public void reset(int group) {
     moves.reset(group);
     windows.values().forEach(window -> window.committed(group, Long.MAX_VALUE));
-    writes.executeInTurn(() -> counter.recount(group));
+    writes.executeInTurn(
+        () -> {
+          counter.recount(group);
+          hasOpenedGroups = true;
+        });
   }
 
   private void reported(CountReporter.Update update) {
@@ -302,6 +307,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       counter.mapChanged(host.maps().current()); // No deleted index's words may enter the term.
     }
     teller.receive(message);
+    if (steers && teller.isFunded()) {
+      reporter.funded();
+    }
   }
 
   private void steered(Means means) {
@@ -401,7 +409,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final class TellersHost implements Teller.Host {
     @Override
     public boolean isExact() {
-      return counter.exact().isDone();
+      return counter.exact().isDone()
+          && (hasOpenedGroups || host.maps().current().groupsOf(host.server()).isEmpty());
     }
 
     @Override

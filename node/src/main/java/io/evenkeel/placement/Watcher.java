@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a leader's {@link Loads} in step with the map and with the reports that it is sent, and
  * decides when changes must claim their room. That is whenever it costs them only a short wait, and
- * so from the moment that a server is back in sync, although it is still filling.
+ * so from the moment that a server is back in sync and has its room from the bank, although it is
+ * still filling.
  */
 final class Watcher {
   private static final Logger LOG = LoggerFactory.getLogger(Watcher.class);
@@ -121,7 +122,7 @@ final class Watcher {
     if (promised
         != (watch.healthy()
             && !outOfPatience
-            && watch.filling().stream().noneMatch(this::isCounting)
+            && watch.filling().stream().noneMatch(this::wouldRefuseClaims)
             && isNearlyFull(watch))) {
       promised = !promised;
       if (promised) {
@@ -137,6 +138,11 @@ final class Watcher {
   private boolean isCounting(int server) {
     Update update = latest.get(server);
     return update != null && update.report() == null;
+  }
+
+  private boolean wouldRefuseClaims(int server) {
+    Update update = latest.get(server);
+    return update != null && (update.report() == null || !update.funded());
   }
 
   private void keepPatience(boolean needed) {

@@ -63,7 +63,7 @@ class WatcherTest {
   @Test
   void writesWaitForABriefRecountButNotForALongOne() {
     watch(true);
-    watcher.receive(new Update(2, null, Map.of()));
+    watcher.receive(new Update(2, null, Map.of(), true));
     world.runFor(Duration.ofSeconds(2));
     assertThat(loads.binds(0)).isTrue();
     world.runFor(Duration.ofSeconds(2));
@@ -78,9 +78,23 @@ class WatcherTest {
     watch(true);
     watch(true, 2);
 
-    watcher.receive(new Update(2, null, Map.of()));
+    watcher.receive(new Update(2, null, Map.of(), true));
 
     assertThat(loads.binds(0)).isFalse();
+  }
+
+  @Test
+  void norForItToGetItsRoomFromTheBank() {
+    watch(true);
+    report(1_000, 1_000, 1_000);
+    watch(true, 2);
+    var report = new Report(2, SteeredWords.NONE.id(), new int[] {1_000}, Map.of(), SERVERS);
+
+    watcher.receive(new Update(2, report, Map.of(), false));
+    assertThat(loads.binds(0)).isFalse();
+
+    watcher.receive(new Update(2, report, Map.of(), true));
+    assertThat(loads.binds(0)).isTrue();
   }
 
   @Test
@@ -134,7 +148,7 @@ class WatcherTest {
     for (int server : SERVERS) {
       int[] counts = {totals[server]};
       var report = new Report(server, SteeredWords.NONE.id(), counts, Map.of(), SERVERS);
-      watcher.receive(new Update(server, report, Map.of(INDEX, totals[server])));
+      watcher.receive(new Update(server, report, Map.of(INDEX, totals[server]), true));
     }
   }
 }

@@ -105,6 +105,9 @@ public final class Servers {
     /** How long its messages are held up. */
     Duration lag = Duration.ZERO;
 
+    /** False stands for a run that has yet to count its words, and so has none. */
+    boolean exact = true;
+
     private final int[] byWord;
 
     Server(int id) {
@@ -133,7 +136,7 @@ public final class Servers {
 
     @Override
     public int count(long word) {
-      return word > 0 ? byWord[(int) word] : 0;
+      return word > 0 && exact ? byWord[(int) word] : 0;
     }
 
     @Override
@@ -144,6 +147,11 @@ public final class Servers {
     @Override
     protected LongStream outside(SteeredWords list) {
       return LongStream.range(1, byWord.length).filter(word -> list.slotOf(word) < 0);
+    }
+
+    @Override
+    public boolean isExact() {
+      return exact;
     }
 
     @Override

@@ -32,9 +32,12 @@ public final class Teller {
 
   private static final long MEANS_GAP_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** A bank that is always in a hurry, as in a long purge, will get no calmer. */
+  private static final long FUNDING_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** The rest of the server. */
   public interface Host {
-    /** False while the words are being counted again. */
+    /** False until the words have been counted, and while they are being counted again. */
     boolean isExact();
 
     /** False for a draining server, which only listens. */
@@ -76,6 +79,10 @@ public final class Teller {
   private boolean meansAreNew;
   private boolean hurried;
 
+  private @Nullable FirstFigures first;
+
+  private boolean funded;
+
   /** How many words the last statement had. */
   private int reported;
 
@@ -94,6 +101,16 @@ public final class Teller {
   private int[] mostUnlisted = new int[WordKeys.SPACES];
 
   private record Place(Open open, Link link, boolean inMeans, long sinceNanos) {}
+
+  /** The statement in which this run first gave its counts. */
+  private record FirstFigures(BankMessage.Term term, long edition, long sentNanos) {
+    boolean areAnsweredBy(Bulletin bulletin, long nowNanos) {
+      return nowNanos - sentNanos > FUNDING_NANOS
+          || ((!bulletin.term().equals(term) || bulletin.stamp().taken() >= edition)
+              && !bulletin.outlook().hurried()
+              && !bulletin.outlook().leavesOut());
+    }
+  }
 
   public Teller(Loop loop, Post post, Ledger ledger, Host host) {
     this.loop = loop;
@@ -148,6 +165,15 @@ public final class Teller {
   /** How long new caps take to reach all, while claims are refused. Any thread may ask. */
   public Duration trip() {
     return Duration.ofMillis(outlook.tripMillis());
+  }
+
+  /**
+   * Whether the bank has set caps and paid out credit with this run's counts in view. That takes
+   * some round trips, and until then most claims here would be refused.
+   */
+  public boolean isFunded() {
+    loop.requireInLoop();
+    return funded;
   }
 
   /** Sends the root a statement without delay. */
@@ -207,6 +233,7 @@ public final class Teller {
     long listBefore = ledger.list.id();
     long changesBefore = ledger.changes;
     outlook = bulletin.outlook();
+    funded |= first != null && first.areAnsweredBy(bulletin, loop.nowNanos());
     account.take(bulletin, place.link, before.version() == 0);
     ledger.hasTerms |= outlook.listsAll();
     ledger.settle(outlook.settledBy());
@@ -240,9 +267,13 @@ public final class Teller {
     }
   }
 
-  /** A server that is counting again says nothing, and what it said before stands. */
+  /**
+   * A server that is counting again says nothing, and what it said before stands. Until its first
+   * count it stays out of the means, which its zeros would lower, and all caps with them.
+   */
   private void report() {
-    if (place == null || !host.isExact()) {
+    boolean counted = host.isExact();
+    if (place == null || (!counted && first != null)) {
       return;
     }
     long listings = ledger.counts.count(SteeredWords.EVERY_LISTING);
@@ -250,7 +281,7 @@ public final class Teller {
         outlook.hurried() || hurried || host.changes() - hostChanges > listings / CHANGED_ONE_IN;
     hurried = false;
     Summary summary = Summary.absent(0);
-    if (place.inMeans) {
+    if (place.inMeans && counted) {
       balance();
       summary =
           new Summary(
@@ -267,6 +298,10 @@ public final class Teller {
     boolean withSketch = loop.nowNanos() - sketchedAtNanos >= Beat.SLOW;
     sketchedAtNanos = withSketch ? loop.nowNanos() : sketchedAtNanos;
     Link.Stamp stamp = place.link.stamp(account.book.endEdition());
+    if (first == null && counted) {
+      first = new FirstFigures(place.open.term(), stamp.edition(), loop.nowNanos());
+      urgent = true;
+    }
     BankMessage.Rows figures = account.figures.changedSince(stamp.since());
     reported = figures.steps().length;
     place.link.send(

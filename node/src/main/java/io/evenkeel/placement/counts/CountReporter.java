@@ -1,4 +1,5 @@
 package io.evenkeel.placement.counts;
+import io.evenkeel.wire.Since;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.placement.bank.Beat;
@@ -49,9 +50,15 @@ public final class CountReporter {
    *
    * @param report null while the server is counting its words again
    * @param listings the report's total, by the id of the index
+   * @param funded whether the bank has yet given this run its caps and credit
    */
-  public record Update(int server, @Nullable Report report, Map<Long, Integer> listings)
+  public record Update(
+      int server, @Nullable Report report, Map<Long, Integer> listings, @Since(17) Boolean funded)
       implements Message {
+    public Update {
+      funded = !Boolean.FALSE.equals(funded);
+    }
+
     @Override
     public boolean bulky() {
       return true;
@@ -72,6 +79,7 @@ public final class CountReporter {
   /** Null unless the last update had a report. */
   private @Nullable Report sent;
 
+  private boolean funded;
   private volatile boolean canWait;
 
   public CountReporter(
@@ -90,6 +98,14 @@ public final class CountReporter {
     if (!next.equals(watchers) || !watch.leaders().equals(leaders)) {
       watchers = next;
       leaders = watch.leaders();
+      sendSoon();
+    }
+  }
+
+  /** Hears that the bank has given this run its caps and credit. */
+  public void funded() {
+    if (!funded) {
+      funded = true;
       sendSoon();
     }
   }
@@ -150,7 +166,7 @@ public final class CountReporter {
       return;
     }
     sent = counter.exact().isDone() ? report() : null;
-    var update = new Update(self, sent, counter.listings());
+    var update = new Update(self, sent, counter.listings(), funded);
     watchers.forEach(watcher -> network.send(watcher, update));
 
     changesSent = counter.changes();

@@ -96,6 +96,11 @@ public final class Steward {
   private boolean reviewing;
   private Set<Integer> filling = Set.of();
   private boolean lackedCopies;
+  private int counted;
+
+  /** Whether the bank has been sound during this filling, which is when claims begin again. */
+  private boolean claimsHaveBegun;
+
   private long inquiredAtNanos;
   private long coordinatedAtNanos;
 
@@ -303,7 +308,11 @@ public final class Steward {
     }
     boolean lacksCopies =
         map.groups().stream().anyMatch(g -> map.serving(g).size() < g.members().size());
-    if (!before.containsAll(filling) || (lackedCopies && !lacksCopies)) {
+    boolean begins = !before.containsAll(filling) || (lackedCopies && !lacksCopies) || state.tally().servers() > counted;
+    counted = state.tally().servers();
+    // Only a second proof can rest on figures from after the last unchecked write.
+    if (begins || (!claimsHaveBegun && current.isSound())) {
+      claimsHaveBegun = !begins;
       current.recheck();
       reviews.after(2 * QUICK_NANOS);
     }

@@ -1,0 +1,17 @@
+# A returning server lowered every cap
+
+Status: fixed
+Kind: other
+
+**Found by** restarting servers in turn under a job board's traffic.
+
+**How it showed.** At each return, edits waited 3 s, and some then got a 429. The bank logged hundreds of words at their caps, and once 1,139 stuck words at a worst ratio of 1.53.
+
+**Cause.** 1.53 is the usual 1.22 times 5/4. Before it had opened its groups, a server's counts passed for exact, so it gave the bank zeros, and those stood while it counted. Every mean fell by a fifth, and every cap with it.
+Leaders then began to claim room as soon as the real counts came, while the bank still needed two or three round trips to raise the caps and pay out credit.
+
+**Fix.** A server stays out of the means until its first count. Its reports say when the bank has answered that count, and leaders claim no room until then. Filling ends only with a second proof of the bank, from after that.
+
+**A wrong guess.** At first only the second half was seen and fixed. The slowest write fell from 3.1 s to 1.6 s, and the ratio of 1.53 then gave the rest away.
+
+**Test.** `ReturningServerTest`, and `WatcherTest.norForItToGetItsRoomFromTheBank`.
