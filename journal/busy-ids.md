@@ -40,3 +40,26 @@ These are write p99s in the scale simulator, on 24 servers, for successive steps
 **The last row still falls behind,** to 2.3 s after 6 s. Its cause was not traced, but its busiest server took over two of its machine's four cores. One id's writes all fall on three servers, and no change here spreads them.
 
 `BusyIdTest` and `ConvoysTest` fail without the changes. Nodes now [log their slowest write](../docs/operations.md#finding-a-slow-write), which would have named the group at once.
+
+## Claims for room
+
+A claim is for one version of a listing. So when an id's edits had to ask for room, each write voided the claims of all that waited with it.
+
+| Option | Verdict |
+|---|---|
+| One entry with many receipts | Rejected. It changes the log's format. |
+| Log the earlier edits' receipts first | Rejected. They could commit without the edit that replaces them. |
+| Store the last, and answer the others as superseded | It is what happened anyway, once they were 10 ms behind. They get no version. |
+| **Store the last with a version that leaves room for the others, and log their receipts after it** | Chosen. No message or format changes. |
+
+`IdQueue` replaced `RetryQueue`. Parts now wait in it at the leader, behind a claim or a declined part, where they used to be bounced to their routers with growing pauses.
+
+In `BusyIdTest`, 200 routers send 3,000 edits in 3 s, and a claim takes 4 ms. The slowest takes 49 to 74 ms.
+
+| Edits that get a version of their own | Without folding | With |
+|---|--:|--:|
+| Plain. The rest are superseded. | 706 | 2,409 |
+| With a second id in one part in twenty | 713 | 2,612 |
+| With external versions, 1 ms apart. The rest conflict. | 575 | 1,363 |
+
+An edit cannot ride with one that was sent before it reached the leader, since that one's client may have hung up and made it. That is most of what is left.

@@ -1,4 +1,5 @@
 package io.evenkeel.replication;
+import java.util.TreeMap;
 
 import static io.evenkeel.replication.Rig.superseded;
 import static io.evenkeel.replication.Rig.written;
@@ -41,6 +42,51 @@ class BusyIdTest {
         .doesNotHaveDuplicates();
     assertThat(together).as("in simulated time").isLessThan(alone.multipliedBy(10));
     assertThat(attempts.get()).isBetween(100, 400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void aThousandEditsASecondThatNeedRoomAreAllAcknowledgedInTime(boolean external, boolean mixed) {
+    List<DocumentClient> routers =
+        IntStream.range(0, 200)
+            .mapToObj(n -> rig.router("more-" + n, MemoryBudget.ofHeap()))
+            .toList();
+    rig.run(1);
+    routers.forEach(router -> rig.await(router.write(List.of(rig.op("warm", "up")))));
+    rig.put("claiming", "first");
+    var versions = new TreeMap<Long, String>();
+    var millis = new ArrayList<Long>();
+
+    for (int n = 0; n < 3_000; n++) {
+      DocumentClient router = routers.get(rig.world.random().nextInt(routers.size()));
+      String text = "v" + n;
+      var request = new WriteOp.Arrival(rig.nowNanos(router), !external);
+      var ops = new ArrayList<WriteOp>();
+      ops.add(rig.op("claiming", text, external ? new Condition.External(n + 2, false) : Condition.NONE).arrived(request));
+      if (mixed && n % 20 == 0) {
+        ops.add(rig.op("other" + n, text).arrived(request));
+      }
+      long sentNanos = rig.world.nowNanos();
+      router
+          .write(ops)
+          .thenAccept(
+              results -> {
+                if (results.getFirst() instanceof WriteResult.Written done
+                    && done.effect() != WriteResult.Effect.NOOP) {
+                  assertThat(versions.put(done.version(), text)).isNull();
+                }
+                assertThat(Rig.status(results.getFirst())).isIn(200, external ? 409 : 200);
+                millis.add((rig.world.nowNanos() - sentNanos) / Timing.MILLI);
+              });
+      rig.run(0.001);
+    }
+    rig.run(0.5);
+
+    assertThat(millis).as("in simulated time").hasSize(3_000).allMatch(each -> each < 250);
+    assertThat(versions.size()).as("with versions of their own").isGreaterThan(external ? 1_000 : 2_000);
+    rig.restartAll(1);
+    assertThat(rig.get("claiming")).isEqualTo(versions.lastEntry().getValue());
+    assertThat(rig.stored(0, "claiming").version()).isEqualTo(versions.lastKey());
   }
 
   @Test

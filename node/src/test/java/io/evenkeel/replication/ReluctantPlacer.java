@@ -1,4 +1,9 @@
 package io.evenkeel.replication;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.time.Duration;
+import io.evenkeel.runtime.Loop;
 
 import io.evenkeel.store.Listing;
 import java.util.Comparator;
@@ -10,18 +15,26 @@ import java.util.Queue;
  * over, and one that starts with "held" at all. One that starts with "fickle" takes another server
  * whenever it may. Of those that start with "rationed", every second try at a part admits one.
  * Those that start with "queued" wait for turns, which a test gives, and "roomless" ones are always
- * passed over.
+ * passed over. An edit of a "claiming" one takes 4 ms to get room, and that is for one version.
  */
 final class ReluctantPlacer implements Placer {
   /** How often a part has been found to lack its turn. */
   int turnsLacked;
 
   private final Queue<Waiter> queue = new PriorityQueue<>(Comparator.comparing(Waiter::rank));
+  /** By part, the version that its claim was granted for. */
+  private final Map<Object, Long> granted = new HashMap<>();
+
+  private final Loop loop;
   private int turns;
   private int attempts;
   private int rationedTries;
   private Waiter lastTry;
   private boolean metFickle;
+
+  ReluctantPlacer(Loop loop) {
+    this.loop = loop;
+  }
 
   void giveTurn() {
     queue.removeIf(Waiter::isOver);
@@ -49,6 +62,9 @@ final class ReluctantPlacer implements Placer {
       queue.add(write.waiter());
       return NO_TURN;
     }
+    if (id.startsWith("claiming") && before != null) {
+      return claim(write, before.seqNo());
+    }
     if (id.startsWith("roomless")) {
       return PASS_OVER;
     }
@@ -62,5 +78,19 @@ final class ReluctantPlacer implements Placer {
       var _ = write.waiter().wake();
     }
     return waits ? (attempts % 2 == 0 ? PASS_OVER : WAIT) : BY_HASH.admit(write);
+  }
+
+  private int claim(Write write, long replaced) {
+    Waiter waiter = write.waiter();
+    if (Objects.equals(granted.remove(waiter.part()), replaced)) {
+      return BY_HASH.admit(write);
+    }
+    loop.schedule(
+        Duration.ofMillis(4),
+        () -> {
+          granted.put(waiter.part(), replaced);
+          var _ = waiter.wake();
+        });
+    return WAIT;
   }
 }

@@ -41,8 +41,6 @@ public final class Admissions {
   /** The thread that reads for so few writes can do the rest too, and keep no search waiting. */
   private static final int FEW_WRITES = 8;
 
-  private static final long LONGEST_PAUSE = 100 * Timing.MILLI;
-
   private record Asker(Address router, RequestId attempt) {}
 
   /** Small requests have a waitlist of their own, so that no bulk holds them up. */
@@ -253,11 +251,11 @@ public final class Admissions {
     if (obstacle != null) {
       return obstacle;
     }
-    offer.cameAt = Math.min(offer.cameAt, leader.retries.cameAt(part, leader.clockNanos()));
-    Dates dates = leader.datesOf(attempt, part, offer.sending, offer.cameAt);
-    boolean held = leader.retries.holdsUp(part, offer.cameAt);
-    if (held) {
-      obstacle = Obstacle.OVERTAKEN;
+    offer.cameAt = Math.min(offer.cameAt, leader.queue.cameAt(part, leader.clockNanos()));
+    Dates dates = offer.dates();
+    if (leader.queue.holdsUp(offer, waiter)) {
+      offer.endJob();
+      return Obstacle.UNEVEN;
     } else if (part.isBarrier()) {
       obstacle = raiseBarrier(leader, part, dates, offer::tell);
     } else {
@@ -269,11 +267,9 @@ public final class Admissions {
       host.parts.placer().tried(waiter);
     }
     if (obstacle == Obstacle.OVERTAKEN || (obstacle == Obstacle.VAGUE && !part.isBarrier())) {
-      // Its router tries again at once, so one that is held up for long is told less often.
-      offer.pauseNanos = held ? Math.min((dates.now() - offer.cameAt) / 4, LONGEST_PAUSE) : 0;
-      leader.retries.keep(part, offer.cameAt, dates.now() + offer.pauseNanos);
+      leader.queue.keepPlace(part, offer.cameAt, dates.now());
     } else if (obstacle != Obstacle.UNEVEN || offer.lackedRoom) {
-      leader.retries.remove(part);
+      leader.queue.givePlaceUp(part);
     }
     return obstacle;
   }
@@ -285,18 +281,16 @@ public final class Admissions {
       if (sequencer.lacksRoom()) {
         offer.lackedRoom = true;
         offer.endJob(); // It waits at no cost, and must hold up no other.
+        leader.queue.leave(offer);
+      } else if (sequencer.obstacle() == Obstacle.UNEVEN) {
+        leader.queue.claims(offer);
       }
       return sequencer.lacksRoom() && offer.waitlist(!sequencer.lacksTurn())
           ? Obstacle.WAITLISTED
           : sequencer.obstacle();
     }
-    Waitlist waitlist = waitlists.isEmpty() ? null : waitlists.get(new Lane(offer.part));
-    if (waitlist != null) {
-      waitlist.logged(offer.part);
-    }
     squeezedIn += offer.lackedRoom || sequencer.lacksRoom() ? 1 : 0;
-    kept.keepUndecided(offer.part, receipt.items(), host.now());
-    leader.acknowledgeLater(receipt, offer::tell);
+    offer.logged(receipt);
     return null;
   }
 
@@ -380,7 +374,7 @@ public final class Admissions {
   }
 
   /** Each try at a part checks everything again, its expiry included. */
-  private final class Offer implements Parked.Attempt {
+  private final class Offer implements Parked.Attempt, IdQueue.Contender {
     private final Address from;
     private final WriteAttempt attempt;
     private final Sent sending;
@@ -392,7 +386,7 @@ public final class Admissions {
     private final long progressBefore = progress();
     private boolean lackedRoom;
     private final Leader leader;
-    private long pauseNanos;
+    private boolean logged;
 
     /** When its part was first tried, on that leader's clock. */
     private long cameAt = Long.MAX_VALUE;
@@ -404,30 +398,73 @@ public final class Admissions {
       this.part = part;
       this.leader = leader;
       stored = new StoredVersions(leader, part);
-      deletes = new LaterDeletes(leader, part, leader.datesOf(attempt, part, sending, cameAt));
+      deletes = new LaterDeletes(leader, part, dates());
       workload = leader.workload;
       job = workload.begin(part, host.now());
     }
 
     @Override
     public @Nullable Obstacle admit(Placer.Waiter waiter) {
-      return Admissions.this.admit(this, waiter);
+      Obstacle obstacle = logged ? null : Admissions.this.admit(this, waiter);
+      if (obstacle != Obstacle.UNEVEN) {
+        leader.queue.leave(this);
+      }
+      return obstacle;
     }
 
     @Override
-    public Object part() {
-      return part.request();
+    public Part part() {
+      return part;
+    }
+
+    @Override
+    public long cameAt() {
+      return cameAt;
+    }
+
+    @Override
+    public long askedAt() {
+      return dates().asked(part.ops().isEmpty() ? part.settler() : part.ops().getLast().arrival()).likely();
+    }
+
+    Dates dates() {
+      return leader.datesOf(attempt, part, sending, cameAt);
+    }
+
+    @Override
+    public Fold.@Nullable Rider asRider() {
+      return host.now() - attempt.expiresNanos() < 0
+              && leader.member.log().receipt(part.original()) == null
+              && obstacle(leader, attempt, part) == null
+          ? new Fold.Rider(part, new ArrivalOrder(dates(), deletes), this::rode)
+          : null;
+    }
+
+    private void rode(Receipt receipt) {
+      logged(receipt);
+      leader.queue.dismiss(this);
+      leader.queue.givePlaceUp(part);
+    }
+
+    void logged(Receipt receipt) {
+      logged = true;
+      Waitlist waitlist = waitlists.isEmpty() ? null : waitlists.get(new Lane(part));
+      if (waitlist != null) {
+        waitlist.logged(part);
+      }
+      kept.keepUndecided(part, receipt.items(), host.now());
+      leader.acknowledgeLater(receipt, this::tell);
     }
 
     @Override
     public void decline(Obstacle obstacle) {
       endJob();
-      boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && progress() > progressBefore;
-      Runnable tell = () -> tellDeclined(queued ? Obstacle.QUEUED : obstacle);
-      if (pauseNanos > 0) {
-        host.loop.schedule(Duration.ofNanos(pauseNanos), tell);
-      } else {
-        tell.run();
+      if (leader.queue.leave(this)) {
+        leader.queue.keepPlace(part, cameAt, leader.clockNanos());
+        tellDeclined(Obstacle.OVERTAKEN);
+      } else if (!logged) {
+        boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && progress() > progressBefore;
+        tellDeclined(queued ? Obstacle.QUEUED : obstacle);
       }
     }
 

@@ -54,7 +54,7 @@ public final class Leader implements Leading {
       Consumer<Verdict> router) {}
 
   final Member member;
-  final RetryQueue retries = new RetryQueue();
+  final IdQueue queue = new IdQueue();
   final Footprints footprints = new Footprints();
   final ActiveParts workload;
   final Barriers barriers;
@@ -218,6 +218,12 @@ public final class Leader implements Leading {
   public boolean waitsFor(Replica peer) {
     FollowerLink link = links.get(peer);
     return link != null && link.stalled();
+  }
+
+  /** Whether no follower takes entries, which says more of this server than of them. */
+  public boolean reachesNoFollower() {
+    return needed.stream().anyMatch(FollowerLink::stalled)
+        && needed.stream().allMatch(FollowerLink::isStalling);
   }
 
   public boolean needsOldEntries() {
@@ -420,7 +426,7 @@ public final class Leader implements Leading {
 
   public void tick() {
     host.loop.requireInLoop();
-    retries.forgetOld(clockNanos());
+    queue.forgetOld(clockNanos());
     barriers.forgetOld(clockNanos());
     recent.forgetOld(clockNanos());
     footprints.forgetOld(clockNanos());

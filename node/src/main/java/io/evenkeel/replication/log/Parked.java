@@ -1,4 +1,5 @@
 package io.evenkeel.replication.log;
+import io.evenkeel.replication.ClientMessage.Part;
 
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.Placer;
@@ -16,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Parked {
   /** One attempt at one part. */
   interface Attempt {
-    /** Names the part. */
-    Object part();
+    Part part();
 
     /** Returns null if it is admitted, and {@link Obstacle#UNEVEN} if it is to wait. */
     @Nullable Obstacle admit(Placer.Waiter waiter);
@@ -84,7 +84,7 @@ final class Parked {
     private final class Try implements Placer.Waiter {
       @Override
       public Object part() {
-        return attempt.part();
+        return attempt.part().request();
       }
 
       @Override

@@ -64,6 +64,7 @@ final class Sequencer {
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
   private final List<byte[]> analyses = new ArrayList<>();
+  private final List<Fold> folds = new ArrayList<>();
   private final Set<String> decided = new HashSet<>();
   private final Set<String> passedOver = new HashSet<>();
 
@@ -129,6 +130,7 @@ final class Sequencer {
     }
     var receipt = new Receipt(part.request(), List.copyOf(items));
     leader.append(marks, edits, receipt, analyses);
+    folds.forEach(Fold::logReceipts);
     return receipt;
   }
 
@@ -227,11 +229,17 @@ final class Sequencer {
       byte[] replaced = before == null ? null : before.source();
       replacedBytes += replaced == null ? 0 : replaced.length;
       Run run = runFrom(op, hash, before, following);
-      owner = owner(run, hash, before);
+      Fold fold = foldBefore(op, run, before);
+      owner = owner(run, hash, before, fold == null ? 0 : fold.edits());
       if (owner == null) {
         return passedOver.contains(op.id()) ? Receipt.Item.DEFERRED : null;
       }
       rewritesLeft = run.rewrites;
+      if (fold != null) {
+        folds.add(fold);
+        before = fold.latest();
+        marks = marks.withNextSeqNo(op.indexId(), marks.nextSeqNo(op.indexId()) + fold.edits());
+      }
     }
     Listing after = versionAfter(before, footprint, op, hash, marks.nextSeqNo(op.indexId()), owner);
     marks = marks.withNextSeqNo(op.indexId(), after.seqNo() + 1);
@@ -243,6 +251,18 @@ final class Sequencer {
     leader.barriers.raise(id, dates.cameAt());
     return new Receipt.Item(
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
+  }
+
+  private @Nullable Fold foldBefore(WriteOp first, Run run, @Nullable Listing before) {
+    if (!leader.queue.hasWaiting()
+        || before == null
+        || before.deleted()
+        || written.containsKey(first.id())) {
+      return null;
+    }
+    var fold = new Fold(leader, before);
+    fold.board(part, dates, first, run.last, marks.nextSeqNo(first.indexId()));
+    return fold;
   }
 
   private Footprint.Commit commit() {
@@ -376,7 +396,7 @@ final class Sequencer {
   }
 
   /** Returns null if the write is not to be logged yet. */
-  private @Nullable Owner owner(Run run, long hash, @Nullable Listing before) {
+  private @Nullable Owner owner(Run run, long hash, @Nullable Listing before, int folded) {
     WriteOp op = run.last;
     Placer placer = isWordless(op, before) ? Placer.BY_HASH : member.host.parts.placer();
     Placer.Step step = stepOf(op, hash, before);
@@ -386,7 +406,7 @@ final class Sequencer {
             new Placer.Write(
                 member.id,
                 position,
-                marks.nextSeqNo(op.indexId()) + run.rewrites,
+                marks.nextSeqNo(op.indexId()) + folded + run.rewrites,
                 candidates,
                 step,
                 run.following,
