@@ -150,7 +150,9 @@ final class StatusCommand implements Runnable {
   private static String stateOf(JsonNode server) {
     return server.path("filling").asBoolean()
         ? "filling"
-        : server.path("retired").asBoolean() ? "retired" : server.path("state").asText().toLowerCase(Locale.ROOT);
+        : server.path("retired").asBoolean()
+            ? "retired"
+            : server.path("state").asText().toLowerCase(Locale.ROOT);
   }
 
   private static boolean isHealthy(JsonNode server) {

@@ -182,6 +182,9 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
         channel.config().setKeepAlive(true);
         channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_PERIOD_SECONDS);
         channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_PERIOD_SECONDS);
+        if (!dialled) {
+          channel.pipeline().addLast(new ExitNoticeDecoder(notice -> deliver(self, notice)));
+        }
         if (tls != null) {
           tls.secure(channel, dialled);
         }

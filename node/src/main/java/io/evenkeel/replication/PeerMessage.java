@@ -26,6 +26,7 @@ public sealed interface PeerMessage extends Message {
    * @param wantsAnswer the sender has no lease, and would like one at once
    * @param headroom the part of their full pace at which the sender can take moves and copies
    * @param stuck the sender is ailing in such a way that no write gets past it
+   * @param exitSecret that of the sender's {@link ExitWatch}, if it has one
    */
   record Heartbeat(
       Replica from,
@@ -37,7 +38,8 @@ public sealed interface PeerMessage extends Message {
       Health health,
       float headroom,
       DiskSpace.Level space,
-      @Since(16) Boolean stuck)
+      @Since(16) Boolean stuck,
+      @Since(17) @Nullable Long exitSecret)
       implements PeerMessage, SignOfLife {
     public Heartbeat {
       stuck = Boolean.TRUE.equals(stuck);

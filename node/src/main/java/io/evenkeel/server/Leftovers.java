@@ -232,8 +232,7 @@ final class Leftovers {
       return theirs != null;
     }
     IndexInfo own = requireNonNull(kept.index(indexId));
-    return theirs.createdMillis() == own.createdMillis()
-        && theirs.name().equals(own.name());
+    return theirs.createdMillis() == own.createdMillis() && theirs.name().equals(own.name());
   }
 
   private void setAside(

@@ -210,7 +210,8 @@ public final class ServerNode implements AutoCloseable {
   /** Nobody asks a server that is gone, so health could not tell of what it has set aside. */
   private void rejoinIfNeeded() {
     try (var old = new OldCopies(node.data(), cluster.clusterId(), node.name(), this::scan)) {
-      var leftovers = new Leftovers(store, node.data(), node.name(), this::scan, Trust.ONLY_IF_NEWER);
+      var leftovers =
+          new Leftovers(store, node.data(), node.name(), this::scan, Trust.ONLY_IF_NEWER);
       while (!closed && !leftovers.foundAny()) {
         var _ = leftovers.compare(maps.current());
         Platform.parkNanos(COMPARISON_PAUSE.toNanos());
@@ -264,6 +265,12 @@ public final class ServerNode implements AutoCloseable {
     commits = replication::commits;
     stuck = replication::isStuck;
     leased = replication::holdsLease;
+    ExitWatcher.start()
+        .ifPresent(
+            watcher -> {
+              closers.push(watcher::close);
+              replication.watchExitWith(watcher);
+            });
     wiring.start();
     closers.push(() -> replication.stop().completeOnTimeout(null, 2, TimeUnit.SECONDS).join());
     LOG.info("{} has joined the cluster as server {}", node.name(), self.server());

@@ -92,7 +92,8 @@ class HealthTest {
 
     state.apply(List.of(new Command.MarkServer(state.map().server(2).replica(), false)));
     assertThat(Health.retired(state.map())).containsExactly(3);
-    assertThat(Health.of(state.map(), 4).problems()).anyMatch(it -> it.startsWith("Down: server-2."));
+    assertThat(Health.of(state.map(), 4).problems())
+        .anyMatch(it -> it.startsWith("Down: server-2."));
   }
 
   private static MapState handingOver(List<Integer> from, List<Integer> to) {

@@ -1,5 +1,4 @@
 package io.evenkeel.replication;
-import java.util.TreeMap;
 
 import static io.evenkeel.replication.Rig.superseded;
 import static io.evenkeel.replication.Rig.written;
@@ -9,6 +8,7 @@ import io.evenkeel.runtime.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,7 +62,9 @@ class BusyIdTest {
       String text = "v" + n;
       var request = new WriteOp.Arrival(rig.nowNanos(router), !external);
       var ops = new ArrayList<WriteOp>();
-      ops.add(rig.op("claiming", text, external ? new Condition.External(n + 2, false) : Condition.NONE).arrived(request));
+      ops.add(
+          rig.op("claiming", text, external ? new Condition.External(n + 2, false) : Condition.NONE)
+              .arrived(request));
       if (mixed && n % 20 == 0) {
         ops.add(rig.op("other" + n, text).arrived(request));
       }
@@ -83,7 +85,9 @@ class BusyIdTest {
     rig.run(0.5);
 
     assertThat(millis).as("in simulated time").hasSize(3_000).allMatch(each -> each < 250);
-    assertThat(versions.size()).as("with versions of their own").isGreaterThan(external ? 1_000 : 2_000);
+    assertThat(versions.size())
+        .as("with versions of their own")
+        .isGreaterThan(external ? 1_000 : 2_000);
     rig.restartAll(1);
     assertThat(rig.get("claiming")).isEqualTo(versions.lastEntry().getValue());
     assertThat(rig.stored(0, "claiming").version()).isEqualTo(versions.lastKey());

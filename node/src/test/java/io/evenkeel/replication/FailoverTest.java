@@ -5,12 +5,16 @@ import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.runtime.ExitNotice;
 import io.evenkeel.runtime.Message;
+import io.evenkeel.sim.SimNode;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +62,50 @@ class FailoverTest {
             });
 
     assertThat(stall).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesWaitForNoLeaseOfAProcessThatHasExited(boolean leader) {
+    int dead = leader ? rig.leader() : rig.follower(0);
+    long secret = SimServer.secretOf(rig.server(dead).self());
+    rig.put("a", "1");
+    rig.kill(dead);
+    var write = rig.send(rig.op("a", "2"));
+
+    sendToAll(new ExitNotice(secret + 1000));
+    rig.run(0.5);
+    assertThat(write).as("with a wrong secret").isNotDone();
+    sendToAll(new ExitNotice(secret));
+    rig.run(0.2);
+
+    assertThat(write).isDone();
+    Rig.written(write.join());
+    assertThat(rig.get("a")).isEqualTo("2");
+  }
+
+  private void sendToAll(ExitNotice notice) {
+    SimNode sender = rig.node(rig.otherRouter);
+    sender.level().raise(ExitNotice.LEVEL);
+    rig.group().members().forEach(server -> sender.send(rig.address(server), notice));
+  }
+
+  @Test
+  void aServerThatReturnsLeadsAgainOnlyOnceItIsWarmAndOneGroupAtATime() {
+    var wide = new Rig(3, 12, 1);
+    LongSupplier leads = () -> wide.map().groups().stream().filter(g -> g.leader() == 0).count();
+    long usual = leads.getAsLong();
+    wide.kill(0);
+    wide.run(5);
+    wide.start(0);
+    wide.run(7);
+    assertThat(wide.map().groups()).allMatch(group -> group.inSync().size() == 3);
+    assertThat(leads.getAsLong()).isZero();
+
+    var seen = new TreeSet<Long>();
+    wide.world.invariant(() -> seen.add(leads.getAsLong()));
+    wide.run(10);
+    assertThat(seen).hasSize((int) usual + 1).endsWith(usual);
   }
 
   /** The failure comes at each half millisecond of a write, so at every step of its commit. */
@@ -119,6 +167,21 @@ class FailoverTest {
 
     written(rig.await(write));
     assertThat(rig.group().epoch()).isEqualTo(1);
+    rig.settle();
+  }
+
+  @Test
+  void aLeaderWhoseEntriesReachNobodyLeavesAndEvictsNoFollower() {
+    int leader = rig.leader();
+    List<Integer> followers = List.of(rig.follower(0), rig.follower(1));
+    rig.world.filter(
+        (from, to, message) ->
+            message instanceof Append
+                && (from.equals(rig.address(leader)) || to.equals(rig.address(leader))));
+
+    assertThat(rig.put("a", "one").copies()).isEqualTo(2);
+    assertThat(rig.group().inSyncServers()).containsExactlyInAnyOrderElementsOf(followers);
+    rig.heal();
     rig.settle();
   }
 

@@ -1,12 +1,12 @@
 package io.evenkeel.replication;
+
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.store.Listing;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.time.Duration;
-import io.evenkeel.runtime.Loop;
-
-import io.evenkeel.store.Listing;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 
@@ -22,6 +22,7 @@ final class ReluctantPlacer implements Placer {
   int turnsLacked;
 
   private final Queue<Waiter> queue = new PriorityQueue<>(Comparator.comparing(Waiter::rank));
+
   /** By part, the version that its claim was granted for. */
   private final Map<Object, Long> granted = new HashMap<>();
 

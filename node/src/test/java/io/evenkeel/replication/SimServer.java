@@ -5,6 +5,7 @@ import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.server.Replication;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.store.MemoryDisk;
@@ -27,6 +28,12 @@ public record SimServer(
   public static final ReplicationParts.Limits LIMITS =
       new ReplicationParts.Limits(8 << 10, 1 << 20, 1 << 10);
 
+  /** A scenario sends the notices itself. */
+  record Watcher(long secret) implements ExitWatch {
+    @Override
+    public void notifyOnExit(List<Address> neighbours) {}
+  }
+
   /** Starts a run that has been registered as {@code self}. */
   public static SimServer start(
       SimNode node,
@@ -37,7 +44,7 @@ public record SimServer(
       Bypass bypass) {
     var store = new RecordStore(disk.mount(node), "simulated");
     var index = new SimIndex(node, store, maps);
-    var placer = new ReluctantPlacer();
+    var placer = new ReluctantPlacer(node);
     var replication =
         new Replication(
             self,
@@ -56,8 +63,13 @@ public record SimServer(
                 node,
                 new Headroom(),
                 LIMITS));
+    replication.watchExitWith(new Watcher(secretOf(self)));
     replication.start();
     return new SimServer(node, self, store, index, replication, placer);
+  }
+
+  static long secretOf(Replica run) {
+    return run.bootId() * 31 + run.server();
   }
 
   /** A simulated query matches the listings that have just its bytes. */

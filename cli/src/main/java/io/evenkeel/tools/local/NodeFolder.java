@@ -16,9 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
@@ -76,23 +74,33 @@ public record NodeFolder(Path dir) {
     return lock;
   }
 
-  /** Stops routers first, since their last requests need the others. Returns how many ran. */
+  /**
+   * Stops routers first, since their last requests need the others, and a machine's coordinator
+   * last, since its servers hand their groups over. Several coordinators stop with the servers: a
+   * cluster that stops as a whole should evict none of them. Returns how many ran.
+   */
   public static int stop(List<NodeFolder> nodes) {
-    Map<Boolean, List<NodeFolder>> byRouter =
-        nodes.stream()
-            .filter(NodeFolder::isRunning)
-            .collect(Collectors.partitioningBy(node -> node.name().startsWith("router-")));
-    return stopTogether(byRouter.getOrDefault(true, List.of()))
-        + stopTogether(byRouter.getOrDefault(false, List.of()));
+    List<NodeFolder> running = nodes.stream().filter(NodeFolder::isRunning).toList();
+    List<NodeFolder> coordinators = withRole("coordinator", running);
+    stopTogether(withRole("router", running));
+    if (coordinators.size() == 1) {
+      stopTogether(running.stream().filter(node -> !coordinators.contains(node)).toList());
+    }
+    stopTogether(running);
+    return running.size();
+  }
+
+  private static List<NodeFolder> withRole(String role, List<NodeFolder> nodes) {
+    return nodes.stream().filter(node -> node.name().startsWith(role + "-")).toList();
   }
 
   /** Politely, and by force after a while. */
-  private static int stopTogether(List<NodeFolder> running) {
+  private static void stopTogether(List<NodeFolder> nodes) {
+    List<NodeFolder> running = nodes.stream().filter(NodeFolder::isRunning).toList();
     running.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
     running.forEach(NodeFolder::resume);
     Wait.until(GRACE, () -> running.stream().noneMatch(NodeFolder::isRunning));
     running.forEach(NodeFolder::kill);
-    return running.size();
   }
 
   public String name() {

@@ -126,7 +126,8 @@ public final class Bank {
             || any(open.servers().length > FEW_SERVERS ? Policy::isStarved : Policy::isPressed);
     if (summary.late() > 0) {
       lapse = new Lapse(summary.laggards());
-    } else if (earlier.late() > 0 || (before.version() > 0 && summary.servers() > earlier.servers())) {
+    } else if (earlier.late() > 0
+        || (before.version() > 0 && summary.servers() > earlier.servers())) {
       recheck();
     }
     calmAtNanos = pressed ? calmAtNanos : now;

@@ -1,5 +1,4 @@
 package io.evenkeel.placement.counts;
-import io.evenkeel.wire.Since;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.placement.bank.Beat;
@@ -11,6 +10,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Network;
+import io.evenkeel.wire.Since;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

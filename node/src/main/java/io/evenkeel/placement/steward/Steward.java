@@ -308,7 +308,10 @@ public final class Steward {
     }
     boolean lacksCopies =
         map.groups().stream().anyMatch(g -> map.serving(g).size() < g.members().size());
-    boolean begins = !before.containsAll(filling) || (lackedCopies && !lacksCopies) || state.tally().servers() > counted;
+    boolean begins =
+        !before.containsAll(filling)
+            || (lackedCopies && !lacksCopies)
+            || state.tally().servers() > counted;
     counted = state.tally().servers();
     // Only a second proof can rest on figures from after the last unchecked write.
     if (begins || (!claimsHaveBegun && current.isSound())) {

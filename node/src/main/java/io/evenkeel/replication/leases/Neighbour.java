@@ -58,6 +58,7 @@ final class Neighbour {
   /** Whether its connection broke while it was answering, as when a process is killed. */
   boolean hungUp;
 
+  @Nullable Long exitSecret;
   boolean answeredEarly;
   long mapVersion;
   Health health = Health.WELL;
@@ -117,6 +118,7 @@ final class Neighbour {
       stuck = beat.stuck();
       headroom = beat.headroom();
       space = beat.space();
+      exitSecret = beat.exitSecret();
       mapVersion = Math.max(mapVersion, beat.mapVersion());
     }
   }

@@ -2,6 +2,7 @@ package io.evenkeel.replication.leases;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Replica;
+import io.evenkeel.replication.ExitWatch;
 import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.PeerMessage.Heartbeat;
 import io.evenkeel.replication.PeerMessage.LeaseRequest;
@@ -10,14 +11,17 @@ import io.evenkeel.replication.leases.Neighbour.LeaseEnd;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.runtime.ExitNotice;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Network;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +41,8 @@ public final class Neighbours {
   private final Supplier<DiskSpace.Level> space;
   private final Map<Replica, Neighbour> peers = new LinkedHashMap<>();
   private Set<Replica> wanted = Set.of();
+  private @Nullable ExitWatch exitWatch;
+  private List<Address> toldOnExit = List.of();
   private long mapVersion;
   private Health health = Health.WELL;
   private volatile boolean stuck;
@@ -71,6 +77,31 @@ public final class Neighbours {
       }
     }
     peers.values().forEach(peer -> peer.useGrants(mapVersion));
+    List<Address> addresses =
+        neighbours.stream().map(each -> map.server(each.server()).address()).distinct().toList();
+    if (exitWatch != null
+        && map.featureLevel() >= ExitNotice.LEVEL
+        && !addresses.equals(toldOnExit)) {
+      toldOnExit = addresses;
+      exitWatch.notifyOnExit(addresses);
+    }
+  }
+
+  /** Call it before the first map. */
+  public void watchExitWith(ExitWatch watch) {
+    exitWatch = watch;
+  }
+
+  /** Says whether that is news: a run whose process has exited has stopped for good. */
+  public boolean exited(ExitNotice notice) {
+    for (Neighbour peer : peers.values()) {
+      if (peer.health != Health.STOPPED && Objects.equals(peer.exitSecret, notice.secret())) {
+        LOG.warn("The process of {} has exited", peer.server.name());
+        peer.health = Health.STOPPED;
+        return true;
+      }
+    }
+    return false;
   }
 
   public void ailing(boolean isStuck, boolean indexFails) {
@@ -162,7 +193,8 @@ public final class Neighbours {
             health,
             headroom.offer(),
             space.get(),
-            stuck));
+            stuck,
+            exitWatch == null ? null : exitWatch.secret()));
   }
 
   public void receive(Heartbeat beat) {

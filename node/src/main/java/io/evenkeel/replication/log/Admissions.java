@@ -20,7 +20,6 @@ import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -424,7 +423,9 @@ public final class Admissions {
 
     @Override
     public long askedAt() {
-      return dates().asked(part.ops().isEmpty() ? part.settler() : part.ops().getLast().arrival()).likely();
+      return dates()
+          .asked(part.ops().isEmpty() ? part.settler() : part.ops().getLast().arrival())
+          .likely();
     }
 
     Dates dates() {

@@ -65,7 +65,9 @@ final class Fold {
    * @param last the one that is to be stored
    */
   void board(Part part, Dates dates, WriteOp first, WriteOp last, long seqNo) {
-    if (!part.ops().stream().filter(op -> op.id().equals(id.id())).allMatch(op -> isLike(op, first))) {
+    if (!part.ops().stream()
+        .filter(op -> op.id().equals(id.id()))
+        .allMatch(op -> isLike(op, first))) {
       return;
     }
     Footprint footprint = leader.footprints.of(id, latest);
@@ -89,7 +91,8 @@ final class Fold {
 
   private static boolean isLike(WriteOp op, WriteOp other) {
     return replacesWhole(op)
-        && (op.condition() instanceof Condition.None) == (other.condition() instanceof Condition.None);
+        && (op.condition() instanceof Condition.None)
+            == (other.condition() instanceof Condition.None);
   }
 
   private static boolean isNoEarlier(WriteOp op, Dates dates, WriteOp other, Dates others) {

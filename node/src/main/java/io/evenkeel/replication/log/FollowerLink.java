@@ -96,6 +96,10 @@ final class FollowerLink {
     return stalled;
   }
 
+  boolean isStalling() {
+    return watch.isStalling();
+  }
+
   /** Whether it is being copied to, or sent entries that are already applied here. */
   boolean catchingUp() {
     return copy != null || (sent < member.log().applied() && !stalled);

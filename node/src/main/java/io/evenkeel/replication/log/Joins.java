@@ -24,6 +24,12 @@ import java.util.Set;
 final class Joins {
   private static final long LONGEST_PAUSE = 30 * Timing.SECOND;
 
+  /** A server that has just joined runs slowly until Java has compiled it. */
+  private static final long WARM_UP = 8 * Timing.SECOND;
+
+  /** After that it takes its leads back one at a time, this far apart. */
+  private static final long LEAD_GAP = Timing.SECOND;
+
   private record Goal(long position, long setNanos) {}
 
   private record Try(long nanos, long pauseNanos) {}
@@ -147,9 +153,24 @@ final class Joins {
     if (staying.size() < group.inSync().size()) {
       int leader = Evictions.leaderOf(group, staying);
       member.proposer.change(group, leader, staying, "retiring a former member");
-    } else if (first != null && !first.equals(host.self) && host.neighbours.inTouch(first)) {
+    } else if (first != null
+        && !first.equals(host.self)
+        && host.neighbours.inTouch(first)
+        && isWarm(first)) {
       String why = "handing the lead to " + host.name(first.server());
       member.proposer.change(group, first.server(), staying, why);
     }
+  }
+
+  private boolean isWarm(Replica first) {
+    Try joined = tries.get(first);
+    if (joined == null) {
+      return true;
+    }
+    long earlierLeads =
+        host.map.groupsOf(first.server()).stream()
+            .filter(each -> each.id() < member.id && each.members().getFirst() == first.server())
+            .count();
+    return host.now() - joined.nanos > WARM_UP + earlierLeads * LEAD_GAP;
   }
 }

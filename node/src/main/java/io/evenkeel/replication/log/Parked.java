@@ -1,7 +1,7 @@
 package io.evenkeel.replication.log;
-import io.evenkeel.replication.ClientMessage.Part;
 
 import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Loop;

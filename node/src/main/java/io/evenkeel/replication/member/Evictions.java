@@ -48,18 +48,32 @@ public final class Evictions {
   /** Proposes a set without this member, whose copy is wrong. */
   public void leave() {
     Group group = member.group();
-    List<Replica> others =
-        group.inSync().stream()
-            .filter(each -> !each.equals(host.self) && !host.ended(each))
-            .toList();
-    if (others.isEmpty()) {
+    if (others().isEmpty()) {
       // A set cannot be empty. Ending the run makes the group recover from its other holders.
       String why = "its copy of group " + group.id() + " is wrong";
       throw member.log().flaw() == Flaw.NONE
           ? host.store.condemn(why)
           : new StoreException(why, null);
     }
-    member.proposer.change(group, leaderOf(group, others), others, "leaving, to be copied");
+    stepOut("leaving, to be copied");
+  }
+
+  /** Whether writes could go on without this member. */
+  public boolean mayStepOut() {
+    List<Replica> others = others();
+    return others.size() >= 2 && others.stream().allMatch(host.neighbours::inTouch);
+  }
+
+  /** Proposes a set without this member. */
+  public void stepOut(String why) {
+    Group group = member.group();
+    member.proposer.change(group, leaderOf(group, others()), others(), why);
+  }
+
+  private List<Replica> others() {
+    return member.group().inSync().stream()
+        .filter(each -> !each.equals(host.self) && !host.ended(each))
+        .toList();
   }
 
   /**

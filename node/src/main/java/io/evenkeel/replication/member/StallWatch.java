@@ -33,4 +33,9 @@ public final class StallWatch {
     askedNanos = now;
     return now - movedNanos > limitNanos + extraNanos;
   }
+
+  /** Whether half of the limit had passed when it was last asked. */
+  public boolean isStalling() {
+    return askedNanos - movedNanos > limitNanos / 2;
+  }
 }

@@ -12,12 +12,14 @@ import io.evenkeel.replication.ClientMessage.AwaitSearchable;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
+import io.evenkeel.replication.ExitWatch;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.replication.PeerMessage.AskCommit;
 import io.evenkeel.replication.PeerMessage.AskReadyToSplit;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
+import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.PeerMessage.Heartbeat;
 import io.evenkeel.replication.PeerMessage.Owe;
 import io.evenkeel.replication.PeerMessage.Progress;
@@ -40,6 +42,7 @@ import io.evenkeel.replication.moves.Moves;
 import io.evenkeel.replication.reads.Reads;
 import io.evenkeel.replication.reads.Refreshes;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ExitNotice;
 import io.evenkeel.store.EntryHistory;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Flaw;
@@ -87,11 +90,17 @@ public final class Replication implements ShareGuard, Mover {
     refreshes = new Refreshes(host, members);
   }
 
+  /** To be called before {@link #start}. */
+  public void watchExitWith(ExitWatch watch) {
+    host.neighbours.watchExitWith(watch);
+  }
+
   /** Opens this server's groups and starts to take part in them. The run must be registered. */
   public void start() {
     parts.store().failure().thenAcceptAsync(this::fail, loop);
     parts.maps().subscribe(loop, groups::adopt);
     parts.network().listen(Heartbeat.class, Runnable::run, this::queue);
+    parts.network().listen(ExitNotice.class, loop, (_, notice) -> exited(notice));
     parts.network().onUnreachable(loop, host.neighbours::unreachable);
     parts.network().listen(GroupMessage.class, Runnable::run, this::receive);
     parts.network().listen(WriteAttempt.class, Runnable::run, admissions::receive);
@@ -308,6 +317,15 @@ public final class Replication implements ShareGuard, Mover {
     if (!stopped.isDone()) {
       // The next task takes it, and a tick is never far off. An idle loop is not woken for it.
       heartbeats.add(beat);
+      if (beat.health() == Health.STOPPED) {
+        loop.execute(groups::tick); // Writes wait until it is evicted.
+      }
+    }
+  }
+
+  private void exited(ExitNotice notice) {
+    if (host.neighbours.exited(notice)) {
+      groups.tick();
     }
   }
 

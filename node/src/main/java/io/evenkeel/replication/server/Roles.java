@@ -278,6 +278,8 @@ final class Roles {
       evictions.leave();
     } else if (!member.inSync()) {
       recovery.tick();
+    } else if (leader != null && leader.reachesNoFollower() && evictions.mayStepOut()) {
+      evictions.stepOut("leaving, since no follower takes its entries");
     } else if (!evictions.tick() && leader != null) {
       leader.tendSet();
       // A split would make a joiner start again.

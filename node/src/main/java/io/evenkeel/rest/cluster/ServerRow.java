@@ -1,8 +1,8 @@
 package io.evenkeel.rest.cluster;
-import io.evenkeel.map.Health;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.Health;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.rest.Coordination;
 import java.util.List;
@@ -26,7 +26,12 @@ record ServerRow(ServerInfo server, int groups, int inSyncGroups, int leads, boo
     return Coordination.members(map).stream()
         .map(
             server ->
-                new ServerRow(server, groups[server.id()], inSync[server.id()], leads[server.id()], retired.contains(server.id())))
+                new ServerRow(
+                    server,
+                    groups[server.id()],
+                    inSync[server.id()],
+                    leads[server.id()],
+                    retired.contains(server.id())))
         .toList();
   }
 
