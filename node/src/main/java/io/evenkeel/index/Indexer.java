@@ -37,7 +37,7 @@ final class Indexer implements AutoCloseable {
   private static final long MAINTAIN_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final long SETTLE_NANOS = MapSource.KEPT.plusSeconds(1).toNanos();
-  private static final long UNSEARCHED_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long UNSEARCHED_NANOS = Duration.ofSeconds(15).toNanos();
   private static final long FORGIVE_NANOS = Duration.ofMinutes(1).toNanos();
   private static final int FAILURES_BEFORE_EMPTYING = 3;
 

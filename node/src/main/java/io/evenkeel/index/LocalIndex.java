@@ -18,8 +18,10 @@ import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -41,6 +43,11 @@ final class LocalIndex implements AutoCloseable {
 
   private static final int SERVED = 0;
 
+  /** Memory should have room to fold the largest base, after the index has grown by this part. */
+  private static final int GROWTH_ONE_IN = 20;
+
+  private static final long WEIGHING_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Edition edition;
   private final int self;
   private final Clock clock;
@@ -48,6 +55,8 @@ final class LocalIndex implements AutoCloseable {
   private final List<Shelf> standby;
   private final List<Shelf> shelves;
   private long servedChanges;
+  private long weighAtNanos;
+  private boolean nearlyFull;
   private boolean changed = true;
 
   /** Opens the index's own folder within the server's. */
@@ -82,6 +91,7 @@ final class LocalIndex implements AutoCloseable {
       Stream.of(opened).filter(Objects::nonNull).forEach(Shelf::close);
       throw e;
     }
+    weighAtNanos = now;
     shelves = List.of(opened);
     served = opened[SERVED];
     standby = shelves.subList(1, opened.length);
@@ -235,6 +245,18 @@ final class LocalIndex implements AutoCloseable {
     for (Shelf shelf : shelves().toList()) {
       changed |= shelf.maintain(clock.nowNanos());
     }
+    if (clock.nowNanos() - weighAtNanos >= 0) {
+      weighAtNanos = clock.nowNanos() + WEIGHING_NANOS;
+      LongSummaryStatistics bases =
+          shelves()
+              .flatMap(shelf -> shelf.segments().stream())
+              .map(LiveSegment::segment)
+              .filter(Base.class::isInstance)
+              .mapToLong(Segment::bytes)
+              .summaryStatistics();
+      nearlyFull =
+          bases.getCount() > 0 && !Base.fits(bases.getMax() + bases.getSum() / GROWTH_ONE_IN);
+    }
   }
 
   /** Whether its segments have changed since this was last called. */
@@ -248,8 +270,9 @@ final class LocalIndex implements AutoCloseable {
     return shelves().anyMatch(Shelf::isBehind);
   }
 
+  /** Whether a fold waits for memory, or soon would. */
   boolean lacksMemory() {
-    return shelves().anyMatch(Shelf::lacksMemory);
+    return nearlyFull || shelves().anyMatch(Shelf::lacksMemory);
   }
 
   boolean isFolding() {

@@ -207,6 +207,11 @@ public final class SearchService {
             caller);
   }
 
+  /** About how many listings an index has, by its statistics. It searches nothing. */
+  public long roughSize(IndexInfo index) {
+    return statistics.of(Edition.searched(index)).newest().mostListings();
+  }
+
   /**
    * Brings the weights up to date after a refresh, if the index has changed enough to matter. It
    * stops waiting once a server is away, because counting then waits out its timeouts.

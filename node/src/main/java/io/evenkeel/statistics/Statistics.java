@@ -55,6 +55,11 @@ public final class Statistics implements TermStatistics {
     return version;
   }
 
+  /** How many listings have the commonest field. */
+  public long mostListings() {
+    return fields.values().stream().mapToLong(field -> field.counts.docCount()).max().orElse(0);
+  }
+
   @Override
   public long docCount(String field) {
     return fields.getOrDefault(field, UNKNOWN).counts.docCount();

@@ -63,6 +63,21 @@ class ScarceMemoryTest extends OneIndexedServer {
     assertAgreesWithStore();
   }
 
+  @Test
+  void aServerSaysThatItsNextFoldWillNotFitBeforeOneIsDue() throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    assertThat(server.indexes().lacksMemory()).isFalse();
+
+    giveMemoryBack = BaseMemory.exhaust();
+    await(() -> server.indexes().lacksMemory());
+    assertAgreesWithStore();
+
+    giveMemoryBack.run();
+    await(() -> !server.indexes().lacksMemory());
+  }
+
   private void await(BooleanSupplier condition) {
     IndexedServer.await(
         () -> {

@@ -36,7 +36,8 @@ final class FileWriter implements AutoCloseable {
   private long flushed;
   private int buffered;
 
-  FileWriter(Path path, CopyRoom room, Cancellation cancellation) throws IOException {
+  /** {@code level} is one of those of {@link Packing}. */
+  FileWriter(Path path, CopyRoom room, int level, Cancellation cancellation) throws IOException {
     this.path = path;
     this.room = room;
     this.cancellation = cancellation;
@@ -47,7 +48,7 @@ final class FileWriter implements AutoCloseable {
       freeMemory();
       throw e;
     }
-    packing = room.maps() ? null : new Packing.Writer(channel, arena);
+    packing = room.maps() ? null : new Packing.Writer(channel, level, arena);
   }
 
   /** A name beside this file's, for one temporary file at a time. */

@@ -34,7 +34,11 @@ public record Fold(Base base, Seating seating) {
     // A fold follows the places in a file unchecked, so damage could stop the process.
     check(sources, cancellation);
     var seating = new Seating(sources, layout, cancellation);
-    try (var out = new FileWriter(path, CopyRoom.ofProcess, cancellation)) {
+    int level =
+        sources.stream().allMatch(live -> live.segment().isGrowing())
+            ? Packing.QUICK
+            : Packing.THOROUGH;
+    try (var out = new FileWriter(path, CopyRoom.ofProcess, level, cancellation)) {
       byte[] table = Contents.CODEC.encode(write(seating, false, out, cancellation));
       // Damage must not pass into a new file, whose checksum would then vouch for it.
       check(sources, cancellation);

@@ -27,8 +27,11 @@ final class Packing {
   /** One huge page. Only the last block is shorter. */
   static final int BLOCK_BYTES = 2 << 20;
 
-  /** Level 3 saves 3% more, and takes over twice as long. */
-  private static final int LEVEL = 1;
+  /** It saves a quarter, at 3 ns a byte. Level 3 saves 3% more, and takes over twice as long. */
+  static final int THOROUGH = 1;
+
+  /** For a base that will soon be folded again. It is little more than a copy. */
+  static final int QUICK = -100;
 
   /** Takes the blocks of a file in turn. */
   interface Sink {
@@ -41,12 +44,13 @@ final class Packing {
   /** Compresses blocks into a file. Confined to one thread. */
   static final class Writer implements AutoCloseable {
     private final FileChannel channel;
-    private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(LEVEL);
+    private final ZstdCompressCtx zstd;
     private final CRC32C checksum = new CRC32C();
     private final ByteBuffer packed;
     private long plainBytes;
 
-    Writer(FileChannel channel, Arena arena) {
+    Writer(FileChannel channel, int level, Arena arena) {
+      zstd = new ZstdCompressCtx().setLevel(level);
       this.channel = channel;
       packed = frameBuffer(arena);
     }

@@ -161,12 +161,15 @@ public record FoldPolicy(int deltaListings, double calmRatio, Layout layout) {
     return all;
   }
 
-  /** A base that is too large to fold with others is folded alone, to drop its dead slots. */
+  /**
+   * A base that is too large to fold with others is folded alone, to drop its dead slots. It waits
+   * for twice as many as the rule asks, since a delta may come to fill them.
+   */
   private static List<LiveSegment> wasteful(List<LiveSegment> bases, double ratio, int most) {
     return bases.stream()
         .sorted(SMALLEST_FIRST)
         .filter(base -> base.liveCount() <= most)
-        .filter(base -> base.liveCount() <= Math.max(ratio, LEAST_RATIO_TO_DEAD) * dead(base))
+        .filter(base -> base.liveCount() <= Math.max(ratio / 2, LEAST_RATIO_TO_DEAD) * dead(base))
         .limit(1)
         .toList();
   }

@@ -80,6 +80,10 @@ public final class Shelf implements AutoCloseable {
   private final Postings.Buffer buffer = new Postings.Buffer();
   private final DeltaRoom.Part room;
   private long sealedBytes;
+
+  /** As the rate was last told. */
+  private long sealedSlots;
+
   private Delta delta = new Delta();
   private Held open = new Held(LiveSegment.of(delta.view()));
   private long openSinceNanos;
@@ -255,6 +259,9 @@ public final class Shelf implements AutoCloseable {
   public boolean maintain(long nowNanos) throws IOException {
     maintainedNanos = nowNanos;
     rate.update(nowNanos);
+    long slots = sealed.stream().mapToLong(held -> held.segment().size()).sum();
+    rate.grow(slots - sealedSlots);
+    sealedSlots = slots;
     deferring = isLoading() || (deferring && !delta.invertSome(INVERTED_AT_ONCE));
     List<FoldJob> done = folds.stream().filter(FoldJob::isDone).toList();
     for (FoldJob fold : done) {
@@ -267,7 +274,7 @@ public final class Shelf implements AutoCloseable {
     if (absorbSome()) {
       return true; // No fold may take what is left of that base.
     }
-    if (rate.perSecond() < POURING_RATE && !isLoading()) {
+    if (rate.pace() < POURING_RATE && !isLoading()) {
       if (nowNanos - openSinceNanos >= LEAST_DELTA_NANOS && sealedDeltas().isEmpty() && isDue()) {
         seal(false, nowNanos);
       } else if (!deferring) {
@@ -287,7 +294,7 @@ public final class Shelf implements AutoCloseable {
     if (absorbingFailed
         || !folds.isEmpty()
         || !sealedDeltas().isEmpty()
-        || !policy.absorbsSmallest(open().live(), bases, rate.perSecond())) {
+        || !policy.absorbsSmallest(open().live(), bases, rate.pace())) {
       return false;
     }
     Held small = sealed.getLast();
@@ -322,7 +329,7 @@ public final class Shelf implements AutoCloseable {
   private boolean isDue() {
     List<LiveSegment> bases = sealed.stream().map(Held::live).toList();
     return room.isTooLarge()
-        || (folds.isEmpty() && policy.isDue(open().live(), bases, rate.perSecond()));
+        || (folds.isEmpty() && policy.isDue(open().live(), bases, rate.pace()));
   }
 
   private void seal(boolean full, long nowNanos) {
@@ -369,7 +376,7 @@ public final class Shelf implements AutoCloseable {
     if (folds.size() < (deltas.isEmpty() ? 1 : 2)
         || (urgent && folds.stream().noneMatch(FoldJob::isUrgent))) {
       lacksMemory &= maintainedNanos - refoldNanos < 0;
-      double ratio = policy.ratio(rate.perSecond());
+      double ratio = policy.ratio(rate.pace());
       int most = folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SMALL_FOLD;
       List<LiveSegment> first = deltas.stream().limit(MOST_SEALED).toList();
       List<LiveSegment> chosen =

@@ -8,6 +8,7 @@ import io.evenkeel.http.HttpSecurity;
 import io.evenkeel.http.HttpWarmUp;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.rest.Coordination;
@@ -77,12 +78,15 @@ public final class DressRehearsal {
 
   private void run() {
     try {
-      for (long before = clients.total(); !rehearse(before); before = clients.total()) {
+      for (long before = clients.total(); !rehearse(before); ) {
         coordination.warmingUp(false);
-        Thread.sleep(PAUSE);
-        if (hasClients(before)) {
-          return;
-        }
+        do {
+          before = clients.total();
+          Thread.sleep(PAUSE);
+          if (hasClients(before)) {
+            return;
+          }
+        } while (!mayHaveLargeIndex());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -91,6 +95,15 @@ public final class DressRehearsal {
     } finally {
       coordination.warmingUp(false);
     }
+  }
+
+  /** A search would tell for sure, but makes a load dearer for as long as searches go on. */
+  private boolean mayHaveLargeIndex() {
+    ClusterMap map = coordination.map();
+    long serving =
+        map.groups().stream().flatMap(group -> map.serving(group).stream()).distinct().count();
+    return map.indexes().stream()
+        .anyMatch(index -> searcher.service().roughSize(index) >= LEAST_LISTINGS * serving);
   }
 
   /** Returns false if it has found no large index in time. */

@@ -26,7 +26,7 @@ class CopyRoomTest {
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
     Path path = folder.resolve("base");
-    try (var out = new FileWriter(path, room, new Cancellation())) {
+    try (var out = new FileWriter(path, room, Packing.QUICK, new Cancellation())) {
       out.section(MemorySegment.ofArray(new SplittableRandom(1).longs(700_000).toArray()));
       file = out.finish(new byte[1]);
     }

@@ -163,6 +163,19 @@ class ShelfTest {
   }
 
   @Test
+  void aLoadThatNobodySearchesGathersSmallBasesAndFoldsThemOnceItEnds() throws IOException {
+    close();
+    open(FoldPolicy.of(true, 0));
+
+    add(10 * Delta.MAX_SLOTS, POURING);
+    assertThat(shelf.segments()).map(LiveSegment::liveCount).allMatch(n -> n <= Delta.MAX_SLOTS);
+
+    add(1, Duration.ofMinutes(1));
+    assertThat(shelf.segments()).hasSize(2);
+    assertEachListingOnce(numbers(shelf.segments()));
+  }
+
+  @Test
   void deltasStaySearchableUntilThereIsRoomToFoldThem() throws Exception {
     Process child =
         Tmpfs.run(
