@@ -108,13 +108,17 @@ public record Params(Map<String, String> values) {
       return List.of();
     }
     List<String> names = Arrays.asList(value.split(",", -1));
-    if (names.stream().anyMatch(String::isBlank) || names.contains("-")) {
-      throw ApiException.badRequest("[" + name + "] has a blank name: [" + value + "]");
+    for (String each : names) {
+      if (each.isBlank() || each.equals("-")) {
+        throw ApiException.badRequest("[" + name + "] has a blank name: [" + value + "]");
+      }
     }
-    // Passing over " -kept" would delete what it was meant to keep, and stripping "jobs " what it
-    // never named.
-    if (names.stream().anyMatch(each -> !each.equals(each.strip()))) {
-      throw ApiException.badRequest("[" + name + "] has a space around a name: [" + value + "]");
+    for (String each : names) {
+      // Passing over " -kept" would delete what it was meant to keep, and stripping "jobs " what it
+      // never named.
+      if (!each.equals(each.strip())) {
+        throw ApiException.badRequest("[" + name + "] has a space around a name: [" + value + "]");
+      }
     }
     return names;
   }

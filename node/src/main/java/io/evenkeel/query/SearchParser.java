@@ -141,7 +141,51 @@ public record SearchParser(
     return search(
         newContext(),
         ParseContext.options(json, "search"),
-        sourceInUrl ? SourceFilter.fromParameters(parameters) : null);
+        sourceInUrl ? SourceFilter.fromParameters(parameters) : null,
+        null);
+  }
+
+  /** Whether only its index, schema, statistics and time bear on how it reads a body. */
+  boolean isPlain(Map<String, String> parameters) {
+    for (String name : parameters.keySet()) {
+      if (PARAMETERS.contains(name)) {
+        return false;
+      }
+    }
+    return beside.isEmpty() && circumstances.arePlain();
+  }
+
+  /** A search, and how it was read. */
+  record Read(SearchRequest request, ParseContext context) {
+    /** Whether it would be read the same at any time, and many may use it at once. */
+    boolean isShareable() {
+      return request.extras() == null && request.highlighter() == null && !context.clock().isRead();
+    }
+  }
+
+  /** Reads a search's JSON. If a template is given, it must be all of that but the query. */
+  Read read(ObjectNode json, @Nullable Template template) {
+    return Budget.run(
+        Budget.For.QUERY,
+        beforeAutomaton,
+        () -> {
+          ParseContext context = newContext();
+          Options options = ParseContext.options(json, "search");
+          return new Read(search(context, options, null, template), context);
+        });
+  }
+
+  /** That of a body whose query is one plain clause, or null if the rest can be none. */
+  @Nullable Template template(byte[] body) {
+    try {
+      ObjectNode json = SearchBody.ofSearch(body, Map.of());
+      Read read = read(json, null);
+      return read.isShareable() && read.context.clauses() == 1 && !read.context.weighsTerms()
+          ? new Template(json, read.request)
+          : null;
+    } catch (ApiException _) {
+      return null;
+    }
   }
 
   /** Reads the body of {@code _count}, as a search for no hits. */
@@ -154,7 +198,7 @@ public record SearchParser(
     Options options = ParseContext.options(json, "count");
     options.get("query");
     options.finish();
-    return search(newContext(), ParseContext.options(json.put("size", size), "count"), null);
+    return search(newContext(), ParseContext.options(json.put("size", size), "count"), null, null);
   }
 
   /** Reads a body that has only a query, as that of {@code _count} has, and keeps its scores. */
@@ -168,9 +212,18 @@ public record SearchParser(
   }
 
   private SearchRequest search(
-      ParseContext context, Options options, @Nullable SourceFilter sourceInUrl) {
+      ParseContext context,
+      Options options,
+      @Nullable SourceFilter sourceInUrl,
+      @Nullable Template template) {
     try {
-      SearchRequest request = request(context, options, sourceInUrl);
+      var asked = SearchQuery.parse(context, options, circumstances, nowMillis);
+      if (template != null && asked.counted() == null && !context.needsMoreThanAPlan()) {
+        SearchRequest page = template.request();
+        return page.withQuery(
+            forHits(asked.query(), page.plan().scored()), asked.postFilter(), asked.basis());
+      }
+      SearchRequest request = request(context, options, asked, sourceInUrl);
       options.finish();
       return request;
     } catch (IllegalArgumentException | DateTimeException e) {
@@ -179,8 +232,10 @@ public record SearchParser(
   }
 
   private SearchRequest request(
-      ParseContext context, Options options, @Nullable SourceFilter sourceInUrl) {
-    var asked = SearchQuery.parse(context, options, circumstances, nowMillis);
+      ParseContext context,
+      Options options,
+      SearchQuery asked,
+      @Nullable SourceFilter sourceInUrl) {
     Node query = asked.query();
     Node postFilter = asked.postFilter();
     Map<String, Node> named = context.named().isEmpty() ? Map.of() : new HashMap<>(context.named());
@@ -238,12 +293,10 @@ public record SearchParser(
                 || best != null
                 || collapse != null
                 || !named.isEmpty()
-                || context.filtersByStatistics()
+                || context.needsMoreThanAPlan()
                 || page.shown().details() != null
                 || !nestedHits.isEmpty()
                 || suggestions != null
-                || !premises.isEmpty()
-                || context.preliminaries().next() != null
             ? new Extras(
                 schema,
                 topHits,
@@ -289,7 +342,7 @@ public record SearchParser(
     HitDetails details = HitDetails.parse(context, options, matching);
     return new SearchRequest(
         new Plan(
-            scored ? matching : Nodes.unscored(matching),
+            forHits(matching, scored),
             null,
             keys,
             List.of(),
@@ -308,6 +361,10 @@ public record SearchParser(
         null,
         null,
         ScoreBasis.NONE);
+  }
+
+  private static Node forHits(Node query, boolean scored) {
+    return scored ? query : Nodes.unscored(query);
   }
 
   private Collapse collapse(

@@ -6,6 +6,7 @@ import io.evenkeel.query.aggs.Aggregations;
 import io.evenkeel.query.aggs.Rendering;
 import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.parse.SortField;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.render.Highlighter;
@@ -177,6 +178,23 @@ public record SearchRequest(
         timeout,
         other,
         basis);
+  }
+
+  /** The same page of another query's hits. */
+  SearchRequest withQuery(Node query, @Nullable Node postFilter, ScoreBasis scoredBy) {
+    return new SearchRequest(
+        new Plan(
+            query, postFilter, plan.sort(), plan.after(), plan.topN(), plan.scored(), plan.aggs()),
+        from,
+        size,
+        source,
+        shown,
+        sortFields,
+        highlighter,
+        aggregations,
+        timeout,
+        extras,
+        scoredBy);
   }
 
   /** The same search, showing the hits before its page too. */

@@ -52,6 +52,16 @@ public record Circumstances(
           false,
           null);
 
+  /** Whether they are those of a first try at a search of a whole index. */
+  public boolean arePlain() {
+    return filter == null
+        && findings.isEmpty()
+        && expansions.isEmpty()
+        && purpose == Purpose.SEARCH
+        && !onSomeServers
+        && shownKeys == null;
+  }
+
   public Circumstances withPurpose(Purpose other) {
     return new Circumstances(
         filter, pipelines, findings, expansions, other, featureLevel, onSomeServers, shownKeys);

@@ -69,6 +69,10 @@ public final class Nesting {
     return taken;
   }
 
+  boolean hasInnerHits() {
+    return !innerHits.isEmpty();
+  }
+
   void setInnerHits(List<InnerHits> met) {
     innerHits = met;
   }

@@ -328,6 +328,15 @@ public final class ParseContext {
     return filtersByScore || weights.decideMatches();
   }
 
+  /** Whether the queries read so far ask more of the router than to send one plan. */
+  public boolean needsMoreThanAPlan() {
+    return !named.isEmpty()
+        || nesting.hasInnerHits()
+        || filtersByStatistics()
+        || !preliminaries.premises().isEmpty()
+        || preliminaries.next() != null;
+  }
+
   /** The queries read so far that have a {@code _name}. */
   public Map<String, Node> named() {
     return named;
@@ -340,7 +349,7 @@ public final class ParseContext {
   }
 
   /** How many clauses have been counted. */
-  int clauses() {
+  public int clauses() {
     return clauses;
   }
 

@@ -59,7 +59,7 @@ final class RangeQueries {
 
   private static Bound bound(
       ParseContext context, Options options, String exclusive, String plain, String includeKey) {
-    List<String> order = options.remaining().stream().filter(options::has).toList();
+    List<String> order = options.has(includeKey) ? options.remaining() : List.of();
     boolean flag = options.flag(includeKey, true);
     var bound = new Bound(options.optionalText(plain), flag);
     for (String key : List.of(exclusive, exclusive + "e")) {

@@ -15,6 +15,7 @@ public final class SearchClock {
   private boolean scoring;
   private boolean realTime;
   private int readsForScores;
+  private boolean read;
 
   SearchClock(long searchMillis) {
     this.searchMillis = searchMillis;
@@ -41,6 +42,11 @@ public final class SearchClock {
     }
   }
 
+  /** Whether anything that is parsed so far rests on the time. */
+  public boolean isRead() {
+    return read;
+  }
+
   /** How often it has given another time than the real one. */
   int readsForScores() {
     return readsForScores;
@@ -61,10 +67,12 @@ public final class SearchClock {
    * Seeds random scores. It is the same at the real time, since a near seed gives unrelated scores.
    */
   long seed() {
+    read = true;
     return scoreMillis == null ? searchMillis : scoreMillis.getAsLong();
   }
 
   long millis() {
+    read = true;
     long millis =
         scoring && !realTime && scoreMillis != null ? scoreMillis.getAsLong() : searchMillis;
     readsForScores += millis == searchMillis ? 0 : 1;

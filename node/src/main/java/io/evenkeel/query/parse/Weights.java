@@ -152,7 +152,7 @@ final class Weights {
     List<String> weighed = new ArrayList<>();
     for (int start = 0, end = 1; end <= words.size(); end++) {
       if (end == words.size() || words.get(end).position() != words.get(start).position()) {
-        List<String> texts = words.subList(start, end).stream().map(Word::text).toList();
+        List<String> texts = Lists.map(words.subList(start, end), Word::text);
         List<String> completions =
             prefix && end == words.size() ? firstCompletions(field, texts) : List.of();
         weighed.addAll(completions.isEmpty() ? existing(field, texts) : completions);

@@ -44,7 +44,7 @@ public final class TermPacking {
     if (must.size() + should.size() + filter.size() == 1
         && bool.mustNot().isEmpty()
         && minimum == should.size()
-        && bool.filter().stream().allMatch(Node.TermSet.class::isInstance)) {
+        && (filter.isEmpty() || bool.filter().stream().allMatch(Node.TermSet.class::isInstance))) {
       return (!must.isEmpty() ? must : should.isEmpty() ? filter : should).getFirst();
     }
     return new Node.Bool(must, should, filter, each(bool.mustNot()), minimum);

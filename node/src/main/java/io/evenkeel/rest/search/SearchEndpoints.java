@@ -6,6 +6,7 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.query.RecentSearches;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.aggs.AggregationParser;
@@ -41,6 +42,7 @@ public final class SearchEndpoints {
 
   private final Searcher searcher;
   private final SearchLog log;
+  private final RecentSearches recent = new RecentSearches();
 
   public SearchEndpoints(Searcher searcher, SearchLog log) {
     this.searcher = searcher;
@@ -88,7 +90,13 @@ public final class SearchEndpoints {
             request.memory(),
             entry,
             parser ->
-                reservation.cover(parser.index(), parser.search(request.body(), params.values())))
+                reservation.cover(
+                    parser.index(),
+                    recent.read(
+                        parser,
+                        searcher.coordination().map().version(),
+                        request.body(),
+                        params.values())))
         .thenApply(
             answer -> {
               request.memory().add(answer.sourceBytes());
