@@ -158,7 +158,7 @@ public final class PreloadedDisk implements Disk {
   }
 
   private Value share(byte[] stored) {
-    Listing own = RecordStore.LISTING.decode(stored);
+    Listing own = Compressor.withoutDictionaries(this).listingIn(stored);
     if (own.deleted()) {
       return new Plain(stored);
     }

@@ -1,8 +1,9 @@
 package io.evenkeel.rescue;
 
 import io.evenkeel.store.Absences;
+import io.evenkeel.store.Compressor;
+import io.evenkeel.store.DictionaryRows;
 import io.evenkeel.store.Disk;
-import io.evenkeel.store.Edit;
 import io.evenkeel.store.Entry;
 import io.evenkeel.store.GroupState;
 import io.evenkeel.store.Header;
@@ -29,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Makes sense of a damaged store's {@linkplain RocksScraps scraps}. */
@@ -42,13 +44,7 @@ final class Gleaning {
   private static final Comparator<GroupState> BY_AGE =
       Comparator.comparing(GroupState::applied).thenComparing(GroupState::depth);
 
-  private record Stamp(int format, String clusterId) {
-    boolean isReadable() {
-      return format == RecordStore.FORMAT
-          || Migration.COMPATIBLE.contains(format)
-          || Migration.isDue(format);
-    }
-  }
+  private record Stamp(int format, String clusterId) {}
 
   private record Outdated(int group, Marks marks) {}
 
@@ -56,6 +52,11 @@ final class Gleaning {
 
   private final RocksFolder folder;
   private final List<Stamp> stamps = new ArrayList<>();
+
+  private final DictionaryRows dictionaries = new DictionaryRows();
+
+  /** Whether any row shows that it compressed its sources. */
+  private boolean compressed;
 
   /** Whether it is of format 1, or was being rewritten from that. */
   private boolean unmigrated;
@@ -93,20 +94,36 @@ final class Gleaning {
   /** False if its stamps are all of another cluster, or of a format whose rows differ. */
   boolean mayBeOf(String clusterId) {
     return stamps.isEmpty()
-        || stamps.stream().anyMatch(each -> each.isReadable() && each.clusterId.equals(clusterId));
+        || stamps.stream()
+            .anyMatch(each -> RecordStore.reads(each.format) && each.clusterId.equals(clusterId));
   }
 
   GroupState stateIn(byte[] row) {
     return unmigrated ? Migration.stateIn(row) : RecordStore.STATE.decode(row);
   }
 
-  private Entry entryIn(byte[] row) {
-    return unmigrated ? Migration.entryIn(row) : RecordStore.ENTRY.decode(row);
+  /** The format for the store that takes its place. */
+  int format() {
+    return compressed ? RecordStore.FORMAT : RecordStore.PLAIN_FORMAT;
   }
 
-  /** An entry of this store as the present format has it. */
-  byte[] rewritten(byte[] entry) {
-    return unmigrated ? RecordStore.ENTRY.encode(entryIn(entry)) : entry;
+  /** Stores its dictionaries on that disk, and gives what reads this store and writes that one. */
+  Compressor compressorFor(Disk disk) {
+    return Compressor.rescued(disk, dictionaries, compressed);
+  }
+
+  private Entry entryIn(byte[] row, Function<byte[], Entry> decoder) {
+    return unmigrated ? Migration.entryIn(row) : decoder.apply(row);
+  }
+
+  /** An entry of this store as the new one has it, or null if that could not read it. */
+  byte @Nullable [] rewritten(byte[] row, Compressor compressor) {
+    try {
+      Entry entry = entryIn(row, compressor::entryIn);
+      return unmigrated ? RecordStore.ENTRY.encode(entry) : row;
+    } catch (MalformedException _) {
+      return null;
+    }
   }
 
   /** The newest map. */
@@ -180,14 +197,21 @@ final class Gleaning {
 
   private void survey(Disk.Row row) {
     byte[] key = row.key();
-    if (Arrays.equals(key, Keys.stamp())) {
+    compressed |=
+        (Keys.isEntry(key) || isListing(key))
+            && !isOutdatedMark(key)
+            && Compressor.isCompressed(row.value());
+    if (dictionaries.offer(row)) {
+      compressed = true;
+    } else if (Arrays.equals(key, Keys.stamp())) {
       var stamp = new ByteReader(row.value());
       stamps.add(new Stamp(stamp.readInt(), stamp.readString()));
+      compressed |= stamps.getLast().format == RecordStore.FORMAT;
     } else if (Arrays.equals(key, Keys.keptMap())) {
       KeptMap.Kept each = KeptMap.decode(row.value());
       kept = kept == null || each.map().version() > kept.map().version() ? each : kept;
     } else if (Keys.isEntry(key)) {
-      saw(groupOf(key), entryIn(row.value()).point());
+      saw(groupOf(key), entryIn(row.value(), RecordStore.ENTRY::decodeAsStored).point());
     } else if (Keys.isOfKind(key, Keys.STATE)) {
       GroupState state = stateIn(row.value());
       saw(groupOf(key), state.applied());
@@ -200,7 +224,8 @@ final class Gleaning {
     } else if (isListing(key)) {
       states.putIfAbsent(groupOf(key), UNKNOWN);
       if (Keys.isOfKind(key, Keys.LISTING)) {
-        terms.merge(groupOf(key), RecordStore.LISTING.decode(row.value()).term(), Math::max);
+        terms.merge(
+            groupOf(key), RecordStore.LISTING.decodeAsStored(row.value()).term(), Math::max);
       }
     }
   }
@@ -227,11 +252,12 @@ final class Gleaning {
    * Reads every file again, and keeps what it has of those copies' listings. One that is found
    * under another group, on the other side of a split, has no key to confirm it.
    */
-  void keep(FlawedCopies copies, Map<Integer, Absences> absences) throws IOException {
+  void keep(FlawedCopies copies, Map<Integer, Absences> absences, Compressor compressor)
+      throws IOException {
     KeyReplay keys = mayHaveForgotten() ? KeyReplay.ofReadable(folder) : null;
     read(
         row -> {
-          for (Listing listing : listingsIn(row)) {
+          for (Listing listing : listingsIn(row, compressor)) {
             int foundIn = groupOf(row.key());
             for (Spares spares : copies.takersOf(foundIn, listing.hash())) {
               int group = Keys.groupIn(spares.slot());
@@ -291,17 +317,12 @@ final class Gleaning {
             || keys.has(Keys.listing(slot, listing.indexId(), listing.hash(), listing.id())));
   }
 
-  private List<Listing> listingsIn(Disk.Row row) {
+  private List<Listing> listingsIn(Disk.Row row, Compressor compressor) {
     if (!Keys.isEntry(row.key())) {
-      return isListing(row.key()) ? List.of(RecordStore.LISTING.decode(row.value())) : List.of();
+      return isListing(row.key()) ? List.of(compressor.listingIn(row.value())) : List.of();
     }
-    Entry entry = entryIn(row.value());
-    return wasReplaced(groupOf(row.key()), entry.point())
-        ? List.of()
-        : entry.edits().stream()
-            .filter(Edit.Write.class::isInstance)
-            .map(edit -> ((Edit.Write) edit).listing())
-            .toList();
+    Entry entry = entryIn(row.value(), compressor::entryIn);
+    return wasReplaced(groupOf(row.key()), entry.point()) ? List.of() : entry.written();
   }
 
   /** Whether a later epoch has used its position, so that it was never committed. */

@@ -1,6 +1,7 @@
 package io.evenkeel.rescue;
 
 import io.evenkeel.store.Absences;
+import io.evenkeel.store.Compressor;
 import io.evenkeel.store.Disk;
 import io.evenkeel.store.Flaw;
 import io.evenkeel.store.GroupRepair;
@@ -45,6 +46,7 @@ public final class Rescue {
   private final @Nullable RocksRemains remains;
   private final Gleaning gleaning;
   private final Disk disk;
+  private final Compressor compressor;
   private final List<Disk.Step> batch = new ArrayList<>();
   private final KeptMap.Kept kept;
   private final FlawedCopies flawed;
@@ -57,6 +59,7 @@ public final class Rescue {
     this.remains = remains;
     this.gleaning = gleaning;
     this.disk = disk;
+    compressor = gleaning.compressorFor(disk);
     kept = Objects.requireNonNullElse(gleaning.kept(), KeptMap.LOST);
     flawed = new FlawedCopies(kept.map());
   }
@@ -112,7 +115,12 @@ public final class Rescue {
 
   private static void from(RocksFolder aside, Disk disk, String clusterId) throws IOException {
     try (RocksRemains remains = open(aside)) {
-      new Rescue(remains, new Gleaning(aside), disk).run(clusterId);
+      var gleaning = new Gleaning(aside);
+      if (gleaning.mayBeOf(clusterId)) {
+        new Rescue(remains, gleaning, disk).run(clusterId);
+      } else {
+        LOG.error("The damaged store is of another cluster or format, and is left unread");
+      }
     }
   }
 
@@ -127,10 +135,6 @@ public final class Rescue {
   }
 
   private void run(String clusterId) throws IOException {
-    if (!gleaning.mayBeOf(clusterId)) {
-      LOG.error("The damaged store is of another cluster or format, and is left unread");
-      return;
-    }
     batch.add(RecordStore.put(Keys.keptMap(), KeptMap.CODEC.encode(kept)));
     // States are asked for by key, which no damage nearby can hide.
     int groups = kept.map().laidOut() ? kept.map().groups().size() : MOST_GROUPS;
@@ -147,12 +151,12 @@ public final class Rescue {
     flush();
     if (!flawed.byGroup().isEmpty()) {
       Map<Integer, Absences> known = gleaning.mayHaveForgotten() ? absences() : Map.of();
-      gleaning.keep(flawed, known);
+      gleaning.keep(flawed, known, compressor);
       if (!known.isEmpty()) {
         narrowHoles(known);
       }
     }
-    batch.add(RecordStore.stamp(RecordStore.FORMAT, clusterId, new byte[0]));
+    batch.add(RecordStore.stamp(gleaning.format(), clusterId, new byte[0]));
     flush();
   }
 
@@ -248,7 +252,7 @@ public final class Rescue {
     batch.addAll(RecordStore.begin(slot, state));
     batch.add(RecordStore.mark(slot, flaw));
     if (flaw != Flaw.NONE) {
-      var spares = new Spares(disk, slot);
+      var spares = new Spares(disk, compressor, slot);
       flawed.add(spares, state.depth());
       if (gleaning.wasOutdated(Keys.groupIn(slot))) {
         batch.add(spares.markOutdated(state.marks()));
@@ -293,11 +297,16 @@ public final class Rescue {
     if (header == null && !remains.readsAsAbsent(key)) {
       return false;
     }
-    Listing listing = RecordStore.LISTING.decode(row.value());
+    if (!compressor.hasDictionaryFor(row.value())) {
+      return false;
+    }
+    Listing listing = compressor.listingIn(row.value());
     listings++;
     add(
         GroupRepair.rowsOf(
-            slot, header == null ? listing : Header.CODEC.decode(header).applyTo(listing)),
+            compressor::encode,
+            slot,
+            header == null ? listing : Header.CODEC.decode(header).applyTo(listing)),
         row);
     return true;
   }
@@ -321,19 +330,23 @@ public final class Rescue {
   /** Copies the entries up to the first that is missing, and says whether none is. */
   private boolean copyUnapplied(RocksRemains remains, int slot, GroupState state) {
     position = state.applied().position();
+    var unreadable = new ArrayList<byte[]>();
     return remains
-        .scan(
-            Disk.Table.LOG,
-            Keys.entry(slot, position + 1),
-            Keys.slot(slot + 1),
-            row -> {
-              if (Arrays.equals(row.key(), Keys.entry(slot, position + 1))) {
-                position++;
-                byte[] entry = gleaning.rewritten(row.value());
-                add(List.of(new Disk.Step.Put(Disk.Table.LOG, row.key(), entry)), row);
-              }
-            })
-        .isEmpty();
+            .scan(
+                Disk.Table.LOG,
+                Keys.entry(slot, position + 1),
+                Keys.slot(slot + 1),
+                row -> {
+                  byte[] entry = gleaning.rewritten(row.value(), compressor);
+                  if (entry == null) {
+                    unreadable.add(row.key());
+                  } else if (Arrays.equals(row.key(), Keys.entry(slot, position + 1))) {
+                    position++;
+                    add(List.of(new Disk.Step.Put(Disk.Table.LOG, row.key(), entry)), row);
+                  }
+                })
+            .isEmpty()
+        && unreadable.isEmpty();
   }
 
   private void add(List<Disk.Step> steps, Disk.Row read) {

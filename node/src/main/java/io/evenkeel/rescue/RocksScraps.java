@@ -111,7 +111,8 @@ final class RocksScraps {
       byte[] key = RocksBytes.take(bytes, RocksBytes.length(bytes));
       byte[] value = RocksBytes.take(bytes, RocksBytes.length(bytes));
       return Keys.isOfKind(key, Keys.LISTING)
-          && Arrays.equals(key, Keys.listing(Keys.slotOf(key), RecordStore.LISTING.decode(value)));
+          && Arrays.equals(
+              key, Keys.listing(Keys.slotOf(key), RecordStore.LISTING.decodeAsStored(value)));
     } catch (BufferUnderflowException | MalformedException _) {
       return false;
     }

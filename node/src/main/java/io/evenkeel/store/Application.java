@@ -128,7 +128,7 @@ final class Application {
       steps.add(RecordStore.delete(Keys.headerOf(key)));
     }
     if (before != null && !headerOnly) {
-      store.disk().replaced(before.bytes());
+      store.disk().replaced(before.storedBytes());
     }
     if (after == null) {
       steps.add(RecordStore.delete(key));
@@ -137,7 +137,7 @@ final class Application {
       steps.add(
           headerOnly
               ? RecordStore.put(Keys.headerOf(key), Header.CODEC.encode(Header.of(after)))
-              : RecordStore.put(key, RecordStore.LISTING.encode(after)));
+              : RecordStore.put(key, store.compressor.encode(after)));
       if (after.isOwnedTombstone()) {
         steps.add(RecordStore.put(Keys.tombstone(slot, after), edit.id().getBytes(UTF_8)));
       } else if (!after.deleted() && edit instanceof Edit.Reown) {

@@ -95,6 +95,12 @@ public interface Disk extends AutoCloseable {
   /** Notes that records of about that size are being replaced or deleted, one by one. */
   default void replaced(long bytes) {}
 
+  /** Runs a task that may block, and that only saves room. A simulated disk drops it. */
+  default void inBackground(Runnable task) {}
+
+  /** Runs a task that only takes work off the disk's thread, unless the cores are few. */
+  default void ifCoresAreSpare(Runnable task) {}
+
   default StoreFigures figures() {
     return StoreFigures.NONE;
   }

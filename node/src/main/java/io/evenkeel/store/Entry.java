@@ -1,6 +1,7 @@
 package io.evenkeel.store;
 
 import io.evenkeel.wire.Since;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,17 @@ public record Entry(
 
   public boolean isDoubted() {
     return millis < 0;
+  }
+
+  /** The listings and tombstones that it writes. */
+  public List<Listing> written() {
+    var written = new ArrayList<Listing>(edits.size());
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.Write write) {
+        written.add(write.listing());
+      }
+    }
+    return written;
   }
 
   public long position() {

@@ -242,11 +242,12 @@ public final class EntryHistory {
   private List<Disk.Row> rowsIfAfter(long millis, Kept kept) {
     byte[] key = Keys.followedBy(kept.key, ENTRY_ROW);
     byte[] row = store.disk().get(Disk.Table.LOG, key);
-    return row == null || store.decode(RecordStore.ENTRY, row).madeMillis() <= millis
+    Entry entry = row == null ? null : store.entryIn(row);
+    return entry == null || entry.madeMillis() <= millis
         ? List.of()
         : List.of(
             new Disk.Row(Keys.followedBy(kept.key, LINK_ROW), LINK.encode(kept.link)),
-            new Disk.Row(key, row));
+            new Disk.Row(key, RecordStore.ENTRY.encode(entry)));
   }
 
   /** Keeps those rows of a copy that are {@link #unshipped} entries, and returns the others. */
@@ -302,7 +303,7 @@ public final class EntryHistory {
     if (row == null) {
       throw ApiException.unanswered("some writes are no longer kept");
     }
-    return store.decode(RecordStore.ENTRY, row);
+    return store.entryIn(row);
   }
 
   private static byte[] key(long period, int group, int depth, LogPoint point) {

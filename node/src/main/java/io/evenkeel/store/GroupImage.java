@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * A whole group as of one applied entry, read out in pieces to make a copy on another server. The
@@ -10,10 +11,12 @@ import java.util.Objects;
  * then the server has the group as it was.
  */
 public final class GroupImage implements AutoCloseable {
+  private final RecordStore store;
   private final Disk.Cursor cursor;
   private final GroupState state;
 
   public GroupImage(RecordStore store, int group) {
+    this.store = store;
     int slot = store.slot(group);
     cursor = store.cursor(Keys.slot(slot), Keys.slot(slot + 1));
     state = Objects.requireNonNullElse(store.stateAt(cursor, slot), GroupState.EMPTY);
@@ -29,10 +32,17 @@ public final class GroupImage implements AutoCloseable {
     var rows = new ArrayList<Disk.Row>();
     Disk.Row row;
     for (long left = bytes; left > 0 && (row = cursor.next()) != null; ) {
-      rows.add(row);
-      left -= row.key().length + row.value().length;
+      rows.add(portable(row));
+      left -= row.key().length + rows.getLast().value().length;
     }
     return rows;
+  }
+
+  /** The other server lacks this one's dictionaries. */
+  private Disk.Row portable(Disk.Row row) {
+    return Keys.hasListing(row.key()) && Compressor.isCompressed(row.value())
+        ? new Disk.Row(row.key(), RecordStore.LISTING.encode(store.listingIn(row.value())))
+        : row;
   }
 
   /** Deletes what there is of an unfinished copy. */
@@ -43,11 +53,18 @@ public final class GroupImage implements AutoCloseable {
   public static void addToCopy(
       RecordStore store, int group, List<Disk.Row> rows, Runnable whenWritten) {
     int spare = Keys.besides(store.slot(group));
-    var steps =
-        rows.stream()
-            .map(row -> RecordStore.put(Keys.movedTo(spare, row.key()), row.value()))
-            .toList();
-    store.disk().write(steps, whenWritten);
+    Supplier<List<Disk.Step>> steps =
+        () ->
+            rows.stream()
+                .map(row -> RecordStore.put(Keys.movedTo(spare, row.key()), asOwn(store, row)))
+                .toList();
+    store.disk().submit(steps, false, whenWritten);
+  }
+
+  private static byte[] asOwn(RecordStore store, Disk.Row row) {
+    return Keys.hasListing(row.key())
+        ? store.compressor.encode(store.decode(RecordStore.LISTING, row.value()))
+        : row.value();
   }
 
   /**

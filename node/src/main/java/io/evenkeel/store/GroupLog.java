@@ -136,7 +136,7 @@ public final class GroupLog {
     byte[] from = Keys.entry(slot, applied() + 1);
     try (Disk.Cursor cursor = store.disk().cursor(Disk.Table.LOG, from, Keys.slot(slot + 1))) {
       for (Disk.Row row; (row = cursor.next()) != null; ) {
-        Entry entry = store.decode(RecordStore.ENTRY, row.value());
+        Entry entry = store.entryIn(row.value());
         if (entry.position() != last().position() + 1) {
           throw lacks(last().position() + 1);
         }
@@ -253,7 +253,7 @@ public final class GroupLog {
     if (bytes == null) {
       throw lacks(position);
     }
-    return LiveEntry.unanalysed(store.decode(RecordStore.ENTRY, bytes));
+    return LiveEntry.unanalysed(store.entryIn(bytes));
   }
 
   private StoreException lacks(long position) {
@@ -326,6 +326,7 @@ public final class GroupLog {
     }
     var keeping = more.get();
     hold(live);
+    store.compressor.prepare(entry.written());
     int truncationsThen = truncations;
     store
         .disk()
@@ -338,7 +339,7 @@ public final class GroupLog {
   private List<Disk.Step> batchFor(
       Entry entry, boolean replaces, Function<byte[], List<Disk.Step>> keeping) {
     byte[] key = Keys.entry(slot, entry.position());
-    byte[] row = RecordStore.ENTRY.encode(entry);
+    byte[] row = store.compressor.encode(entry);
     var steps = new ArrayList<>(keeping.apply(row));
     if (replaces) {
       steps.add(new Disk.Step.DeleteRange(Disk.Table.LOG, key, Keys.slot(slot + 1)));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ public final class GroupRepair {
     unapplied = log.unapplied();
     last = log.last();
     lastMarks = log.lastMarks();
-    spares = new Spares(store.disk(), slot);
+    spares = store.spares(slot);
   }
 
   /**
@@ -78,7 +79,7 @@ public final class GroupRepair {
         if (left <= 0) {
           return new Page(listings, confirmed, row.key());
         }
-        Listing stored = store.decode(RecordStore.LISTING, row.value());
+        Listing stored = store.listingIn(row.value());
         add(
             inSpares
                 ? stored
@@ -114,14 +115,15 @@ public final class GroupRepair {
     return listings.stream()
         .filter(each -> state.marks().has(each.indexId()))
         .filter(each -> store.get(group, each.indexId(), each.hash(), each.id()) == null)
-        .flatMap(each -> rowsOf(slot, each).stream())
+        .flatMap(each -> rowsOf(store.compressor::encode, slot, each).stream())
         .toList();
   }
 
   /** The listing's own row, and a tombstone's place in the list of those. */
-  public static List<Disk.Step> rowsOf(int slot, Listing listing) {
+  public static List<Disk.Step> rowsOf(
+      Function<Listing, byte[]> encoder, int slot, Listing listing) {
     byte[] key = Keys.listing(slot, listing);
-    Disk.Step own = RecordStore.put(key, RecordStore.LISTING.encode(listing));
+    Disk.Step own = RecordStore.put(key, encoder.apply(listing));
     return listing.isOwnedTombstone()
         ? List.of(own, RecordStore.put(Keys.tombstone(slot, listing), listing.id().getBytes(UTF_8)))
         : List.of(own);
@@ -181,7 +183,7 @@ public final class GroupRepair {
         if (stored != null && stored.isOwnedTombstone()) {
           steps.add(RecordStore.delete(Keys.tombstone(slot, stored)));
         }
-        steps.addAll(rowsOf(slot, listing));
+        steps.addAll(rowsOf(store.compressor::encode, slot, listing));
       }
     }
     return steps;
@@ -265,8 +267,7 @@ public final class GroupRepair {
                           .map(
                               id ->
                                   requireNonNull(
-                                      store.read(
-                                          requireNonNull(keys.get(id)), RecordStore.LISTING)))
+                                      store.rowsAt(requireNonNull(keys.get(id))).listing()))
                           .iterator();
               LOG.error(
                   "Group {} goes on without the listings that no readable key confirms, since an earlier"

@@ -175,7 +175,7 @@ public final class GroupSplit {
       return 0;
     }
     GroupState.count(shares, listing, 1);
-    steps.addAll(GroupRepair.rowsOf(childSlot, listing));
+    steps.addAll(GroupRepair.rowsOf(store.compressor::encode, childSlot, listing));
     return listing.bytes();
   }
 
@@ -200,8 +200,8 @@ public final class GroupSplit {
       boolean fetched = pin.fetched() && pinsAtFirst.contains(pin);
       steps.add(PinnedVersions.rowOf(childSlot, pin.withFetched(fetched)));
     }
-    if (new Spares(store.disk(), slot).isOutdated()) {
-      steps.add(new Spares(store.disk(), childSlot).markOutdated(whole.marks()));
+    if (store.spares(slot).isOutdated()) {
+      steps.add(store.spares(childSlot).markOutdated(whole.marks()));
     }
     splitLog(whole.applied().position(), steps);
     steps.addAll(
@@ -275,7 +275,7 @@ public final class GroupSplit {
     try (Disk.Cursor log =
         store.disk().cursor(Disk.Table.LOG, Keys.entry(slot, applied + 1), Keys.slot(slot + 1))) {
       for (Disk.Row row; (row = log.next()) != null; ) {
-        Entry whole = store.decode(RecordStore.ENTRY, row.value());
+        Entry whole = store.entryIn(row.value());
         for (int to : List.of(slot, childSlot)) {
           List<Edit> edits =
               whole.edits().stream()
@@ -285,7 +285,7 @@ public final class GroupSplit {
               new Entry(whole.point(), whole.marks(), edits, whole.receipt(), whole.millis());
           steps.add(
               new Disk.Step.Put(
-                  Disk.Table.LOG, Keys.movedTo(to, row.key()), RecordStore.ENTRY.encode(half)));
+                  Disk.Table.LOG, Keys.movedTo(to, row.key()), store.compressor.encode(half)));
         }
       }
     }

@@ -52,6 +52,11 @@ public final class Keys {
   private static final int REVISION = -2;
   private static final int TIME = -3;
 
+  /** No group has this slot either. A store that starts over keeps it. */
+  private static final int DICTIONARIES = -2;
+
+  private static final int PIECE = -4;
+
   private Keys() {}
 
   public static byte[] slot(int slot) {
@@ -163,6 +168,23 @@ public final class Keys {
 
   static byte[] time(long number) {
     return of(HISTORY, TIME, number);
+  }
+
+  static byte[] dictionary(long... numbers) {
+    return of(DICTIONARIES, PIECE, numbers);
+  }
+
+  static boolean isDictionary(byte[] key) {
+    return isOfKind(key, PIECE) && slotOf(key) == DICTIONARIES;
+  }
+
+  /** Whether a row of the records with that key holds a version of a listing. */
+  static boolean hasListing(byte[] key) {
+    return key.length >= BYTES_BEFORE_ID
+        && (isOfKind(key, LISTING)
+            || isOfKind(key, SPARE)
+            || isOfKind(key, UNCONFIRMED)
+            || isOfKind(key, PINNED));
   }
 
   public static byte[] entry(int slot, long position) {

@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.evenkeel.wire.Since;
+import io.evenkeel.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The newest version of one id.
  *
  * @param hash the id's hash, which picks its group
- * @param source the JSON as the client sent it, or null for a tombstone
+ * @param json as the client sent it, or null for a tombstone
  * @param external whether the id has ever been given an external version
  * @param seqNo rises with every write to the group. A move does not change it
  * @param term the group's epoch when it was written
@@ -20,7 +21,7 @@ public record Listing(
     long indexId,
     long hash,
     String id,
-    byte @Nullable [] source,
+    @Tag("source") @Nullable Source json,
     long version,
     boolean external,
     long seqNo,
@@ -28,6 +29,10 @@ public record Listing(
     int mappingVersion,
     Owner owner,
     @Since(5) Stamps stamps) {
+
+  public Listing {
+    stamps = requireNonNullElse(stamps, Stamps.NONE);
+  }
 
   public Listing(
       long indexId,
@@ -41,17 +46,18 @@ public record Listing(
       int mappingVersion,
       Owner owner,
       Stamps stamps) {
-    this.indexId = indexId;
-    this.hash = hash;
-    this.id = id;
-    this.source = source;
-    this.version = version;
-    this.external = external;
-    this.seqNo = seqNo;
-    this.term = term;
-    this.mappingVersion = mappingVersion;
-    this.owner = owner;
-    this.stamps = requireNonNullElse(stamps, Stamps.NONE);
+    this(
+        indexId,
+        hash,
+        id,
+        source == null ? null : new Source(source),
+        version,
+        external,
+        seqNo,
+        term,
+        mappingVersion,
+        owner,
+        stamps);
   }
 
   /** A listing that no leader has logged. */
@@ -80,13 +86,18 @@ public record Listing(
         Stamps.NONE);
   }
 
+  /** Its JSON, which is decompressed if need be, or null for a tombstone. */
+  public byte @Nullable [] source() {
+    return json == null ? null : json.bytes();
+  }
+
   public ListingId fullId() {
     return new ListingId(indexId, id);
   }
 
   /** Whether this is a tombstone. */
   public boolean deleted() {
-    return source == null;
+    return json == null;
   }
 
   /**
@@ -103,58 +114,47 @@ public record Listing(
 
   /** Roughly its encoded size. */
   public long bytes() {
-    return 72L + id.length() + (source == null ? 0 : source.length);
+    return 72L + id.length() + (json == null ? 0 : json.length());
+  }
+
+  /** Roughly the size of its row. */
+  long storedBytes() {
+    return Entry.bytesWithoutSource(id) + (json == null ? 0 : json.storedLength());
   }
 
   /** This listing, which must not be a tombstone, with only part of its source. */
   public Listing cutTo(Excerpt excerpt) {
+    return withJson(new Source(excerpt.apply(requireNonNull(source()))));
+  }
+
+  Listing withJson(Source other) {
     return new Listing(
-        indexId,
-        hash,
-        id,
-        excerpt.apply(requireNonNull(source)),
-        version,
-        external,
-        seqNo,
-        term,
-        mappingVersion,
-        owner,
-        stamps);
+        indexId, hash, id, other, version, external, seqNo, term, mappingVersion, owner, stamps);
   }
 
   /** What stands in for this version's deletion, when the real tombstone has been forgotten. */
   Listing asTombstone() {
     return new Listing(
-        indexId, hash, id, null, version + 1, external, seqNo, term, mappingVersion, owner, stamps);
-  }
-
-  public Listing withOwner(Owner newOwner) {
-    return new Listing(
         indexId,
         hash,
         id,
-        source,
-        version,
-        external,
-        seqNo,
-        term,
-        mappingVersion,
-        newOwner,
-        stamps);
-  }
-
-  public Listing withStamps(Stamps newStamps) {
-    return new Listing(
-        indexId,
-        hash,
-        id,
-        source,
-        version,
+        (Source) null,
+        version + 1,
         external,
         seqNo,
         term,
         mappingVersion,
         owner,
-        newStamps);
+        stamps);
+  }
+
+  public Listing withOwner(Owner newOwner) {
+    return new Listing(
+        indexId, hash, id, json, version, external, seqNo, term, mappingVersion, newOwner, stamps);
+  }
+
+  public Listing withStamps(Stamps newStamps) {
+    return new Listing(
+        indexId, hash, id, json, version, external, seqNo, term, mappingVersion, owner, newStamps);
   }
 }

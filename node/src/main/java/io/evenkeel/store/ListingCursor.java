@@ -49,7 +49,7 @@ final class ListingCursor {
 
   private void take(Disk.Row row) {
     if (!Keys.isHeader(row.key())) {
-      ready.add(new Keyed(row.key(), store.decode(RecordStore.LISTING, row.value())));
+      ready.add(new Keyed(row.key(), store.listingIn(row.value())));
       return;
     }
     Header header = store.decode(Header.CODEC, row.value());

@@ -120,7 +120,7 @@ public final class Migration {
    * @param from the key in the log at which to start. The groups before its group are done
    */
   void run(byte[] from) {
-    LOG.info("Rewriting the record store from format {} to {}", FROM, RecordStore.FORMAT);
+    LOG.info("Rewriting the record store from format {} to {}", FROM, RecordStore.PLAIN_FORMAT);
     int first = Keys.slotOf(from);
     for (int group : store.groups()) {
       if (group >= first) {
@@ -129,7 +129,7 @@ public final class Migration {
         write(UNDER_WAY, Keys.slot(group + 1));
       }
     }
-    write(RecordStore.FORMAT, new byte[0]);
+    write(RecordStore.PLAIN_FORMAT, new byte[0]);
   }
 
   private void rewriteLog(byte[] from, byte[] to) {

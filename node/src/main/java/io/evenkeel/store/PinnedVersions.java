@@ -103,9 +103,9 @@ public final class PinnedVersions {
     }
   }
 
-  private static void keep(int slot, Copy copy, Kept kept, List<Disk.Step> batch) {
+  private void keep(int slot, Copy copy, Kept kept, List<Disk.Step> batch) {
     if (copy.needs(kept)) {
-      batch.add(RecordStore.put(keyOf(slot, kept), RecordStore.LISTING.encode(kept.listing)));
+      batch.add(RecordStore.put(keyOf(slot, kept), store.compressor.encode(kept.listing)));
       copy.bytes.addAndGet(kept.listing.bytes());
       copy.hasVersions = true;
     }
@@ -129,7 +129,7 @@ public final class PinnedVersions {
   }
 
   static Kept keptIn(RecordStore store, Disk.Row row) {
-    return new Kept(store.decode(RecordStore.LISTING, row.value()), Keys.number(row.key(), 2));
+    return new Kept(store.listingIn(row.value()), Keys.number(row.key(), 2));
   }
 
   /** The groups that have pins, or versions left over from them. */

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 /** Groups, listings and logs, laid out on a {@link Disk}. Any thread may read. */
 public final class RecordStore implements RecordReader, AutoCloseable {
   /** Raised with any change to the keys or to the layout of a stored record. */
-  public static final int FORMAT = 7;
+  public static final int FORMAT = 17;
+
+  /** That of a store until the feature level is 17, and of each row with no compressed source. */
+  public static final int PLAIN_FORMAT = 7;
 
   public static final RowCodec<Listing> LISTING = new RowCodec<>(Listing.class);
   public static final RowCodec<Entry> ENTRY = new RowCodec<>(Entry.class);
@@ -54,14 +58,22 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   public final FileNotes fileNotes = new FileNotes(this);
 
+  final DictionaryTrainer trainer = new DictionaryTrainer(this);
+  final Compressor compressor;
+
+  private final String clusterId;
+  private final AtomicBoolean stampedNewest = new AtomicBoolean();
+
   /** Takes over the disk. It refuses one of another format or another cluster. */
   public RecordStore(Disk disk, String clusterId) {
     this.disk = disk;
+    this.clusterId = clusterId;
+    compressor = new Compressor(disk, trainer);
     byte[] stamp = disk.get(Disk.Table.RECORDS, Keys.stamp());
     if (stamp == null) {
-      disk.writeAndSync(List.of(stamp(FORMAT, clusterId, new byte[0])), () -> {});
+      disk.writeAndSync(List.of(stamp(PLAIN_FORMAT, clusterId, new byte[0])), () -> {});
     } else {
-      check(new ByteReader(stamp), clusterId);
+      check(new ByteReader(stamp));
     }
     for (int slot : usedSlots()) {
       if (disk.get(Disk.Table.RECORDS, Keys.of(slot, Keys.STATE)) != null) {
@@ -110,22 +122,39 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return open(folder, clusterId, fill, null);
   }
 
-  private void check(ByteReader stamp, String clusterId) {
+  private void check(ByteReader stamp) {
     int format = stamp.readInt();
-    boolean rewritten = Migration.isDue(format);
-    boolean compatible = Migration.COMPATIBLE.contains(format);
-    if (format != FORMAT && !compatible && !rewritten) {
+    if (!reads(format)) {
       throw refusal(
-          "has format " + format + ", and this release reads only formats 1 to " + FORMAT);
+          "has format %d, and this release reads only formats 1 to %d, and %d"
+              .formatted(format, PLAIN_FORMAT, FORMAT));
     }
     String owner = stamp.readString();
     if (!owner.equals(clusterId)) {
       throw refusal("belongs to cluster " + owner + ", not to " + clusterId);
     }
-    if (compatible) {
-      writeNow(disk, List.of(stamp(FORMAT, clusterId, new byte[0])));
-    } else if (rewritten) {
+    if (format == FORMAT) {
+      DictionaryRows.in(disk).forEach(compressor::add);
+      stampedNewest.set(true);
+      compressor.turnOn();
+    } else if (Migration.COMPATIBLE.contains(format)) {
+      writeNow(disk, List.of(stamp(PLAIN_FORMAT, clusterId, new byte[0])));
+    } else if (Migration.isDue(format)) {
       new Migration(this, clusterId).run(stamp.remaining() == 0 ? Keys.slot(0) : stamp.readBytes());
+    }
+  }
+
+  public static boolean reads(int format) {
+    return format == FORMAT
+        || format == PLAIN_FORMAT
+        || Migration.COMPATIBLE.contains(format)
+        || Migration.isDue(format);
+  }
+
+  /** Begins to compress sources, once the level shows that no earlier release will open this. */
+  public void followFeatureLevel(int level) {
+    if (level >= FORMAT && !stampedNewest.getAndSet(true)) {
+      disk.writeAndSync(List.of(stamp(FORMAT, clusterId, new byte[0])), compressor::turnOn);
     }
   }
 
@@ -157,11 +186,11 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   /** As {@link #get}, with one read in place of two, but with the owner and stamps of its write. */
   @Nullable Listing asWritten(int group, long indexId, long hash, String id) {
     byte[] row = disk.get(Disk.Table.RECORDS, Keys.listing(slot(group), indexId, hash, id));
-    return row == null ? null : decodeWith(LISTING::decode, row);
+    return row == null ? null : listingIn(row);
   }
 
   ListingRows rowsAt(byte[] key) {
-    return decodeWith(at -> ListingRows.read(disk, at), key);
+    return decodeWith(at -> ListingRows.read(disk, compressor, at), key);
   }
 
   @Override
@@ -276,7 +305,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
       byte[] from = Keys.entry(slot, state.applied().position() + 1);
       try (Disk.Cursor log = disk.cursor(Disk.Table.LOG, from, Keys.slot(slot + 1))) {
         for (Disk.Row row; (row = log.next()) != null; ) {
-          reader.accept(decode(ENTRY, row.value()));
+          reader.accept(entryIn(row.value()));
         }
       }
     }
@@ -357,6 +386,18 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   <T> @Nullable T read(byte[] key, RowCodec<T> codec) {
     byte[] value = disk.get(Disk.Table.RECORDS, key);
     return value == null ? null : decode(codec, value);
+  }
+
+  Listing listingIn(byte[] row) {
+    return decodeWith(compressor::listingIn, row);
+  }
+
+  Entry entryIn(byte[] row) {
+    return decodeWith(compressor::entryIn, row);
+  }
+
+  Spares spares(int slot) {
+    return new Spares(disk, compressor, slot);
   }
 
   <T> T decode(RowCodec<T> codec, byte[] stored) {

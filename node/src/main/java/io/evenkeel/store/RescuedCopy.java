@@ -20,7 +20,7 @@ public record RescuedCopy(RecordStore store, int group, long indexId) {
   /** Leaves the first version of each id that is no older than the copy's listing and spares. */
   public Stream<Listing> newestOf(Stream<Listing> versions) {
     var seen = new HashSet<String>();
-    var spares = new Spares(store.disk(), store.slot(group));
+    var spares = store.spares(store.slot(group));
     return versions.filter(each -> spares.isNewest(each) && seen.add(each.id()));
   }
 
@@ -29,7 +29,7 @@ public record RescuedCopy(RecordStore store, int group, long indexId) {
     int slot = store.slot(group);
     Disk.Cursor rows = store.cursor(Keys.of(slot, kind, indexId), Keys.of(slot, kind, indexId + 1));
     return Stream.iterate(rows.next(), Objects::nonNull, _ -> rows.next())
-        .map(row -> store.decode(RecordStore.LISTING, row.value()))
+        .map(row -> store.listingIn(row.value()))
         .onClose(rows::close);
   }
 }

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DurableFiles;
+import io.evenkeel.runtime.Workers;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +38,11 @@ public final class RocksDisk implements Disk {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(RocksDisk.class);
+
+  private static final int SPARE_CORES = Runtime.getRuntime().availableProcessors() / 8;
+
+  /** They have no lower priority, since a load takes every core and needs their work. */
+  private final Workers helpers = new Workers("store-zstd", 1 + SPARE_CORES, Duration.ofSeconds(5));
 
   private final RocksFolder folder;
   private final SyncMark mark;
@@ -141,6 +148,7 @@ public final class RocksDisk implements Disk {
 
   @Override
   public void close() {
+    helpers.close();
     writer.close();
     janitor.close();
     long stamp = closing.writeLock();
@@ -246,6 +254,18 @@ public final class RocksDisk implements Disk {
   @Override
   public void replaced(long bytes) {
     janitor.recordsReplaced(bytes);
+  }
+
+  @Override
+  public void inBackground(Runnable task) {
+    helpers.execute(task);
+  }
+
+  @Override
+  public void ifCoresAreSpare(Runnable task) {
+    if (SPARE_CORES > 0) {
+      helpers.execute(task);
+    }
   }
 
   @Override

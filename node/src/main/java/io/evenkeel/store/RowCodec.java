@@ -23,16 +23,35 @@ public final class RowCodec<T> {
     return row.length > 0 && (row[0] & 1) == 1;
   }
 
-  public byte[] encode(T value) {
-    return codec.encodeAfter(new byte[] {2 * RecordStore.FORMAT + 1}, value);
+  static int formatOf(byte[] row) {
+    return isTagged(row) ? row[0] / 2 : LAST_UNTAGGED;
   }
 
+  /** A row that any store can read, since no source in it is compressed. */
+  public byte[] encode(T value) {
+    return encode(value, RecordStore.PLAIN_FORMAT);
+  }
+
+  byte[] encode(T value, int format) {
+    return codec.encodeAfter(new byte[] {(byte) (2 * format + 1)}, value);
+  }
+
+  /** Reads such a row. One with compressed sources takes its store's {@link Compressor}. */
   public T decode(byte[] row) {
+    if (Compressor.isCompressed(row)) {
+      throw new MalformedException("a row with compressed sources");
+    }
+    return decodeAsStored(row);
+  }
+
+  /** Reads any row, and leaves its sources as they are. They may then be no JSON. */
+  public T decodeAsStored(byte[] row) {
     if (!isTagged(row)) {
       return codec.decode(row, LAST_UNTAGGED);
     }
-    int format = row[0] / 2;
-    if (format <= LAST_UNTAGGED || format > RecordStore.FORMAT) {
+    int format = formatOf(row);
+    if (format <= LAST_UNTAGGED
+        || (format > RecordStore.PLAIN_FORMAT && format != RecordStore.FORMAT)) {
       throw new MalformedException("a row of format " + format);
     }
     return codec.decodeFrom(1, row, format);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * without its key, or comes from an <em>outdated</em> copy: one that fell behind under that
  * release. It counts only if something else shows that its id was live.
  */
-public record Spares(Disk disk, int slot) {
+public record Spares(Disk disk, Compressor compressor, int slot) {
   public static final Codec<Marks> MARKS = Codec.of(Marks.class);
 
   private static final Comparator<Listing> BY_AGE =
@@ -50,7 +50,7 @@ public record Spares(Disk disk, int slot) {
       boolean confirms = outdated && kind == Keys.SPARE;
       if ((confirms || isNewer(each, stored(Keys.LISTING, each)))
           && isNewer(each, stored(kind, each))) {
-        steps.add(RecordStore.put(key(kind, each), RecordStore.LISTING.encode(each)));
+        steps.add(RecordStore.put(key(kind, each), compressor.encode(each)));
       }
     }
     return steps;
@@ -117,7 +117,7 @@ public record Spares(Disk disk, int slot) {
   }
 
   private @Nullable Listing stored(byte[] key) {
-    return ListingRows.read(disk, key).listing();
+    return ListingRows.read(disk, compressor, key).listing();
   }
 
   private byte[] key(int kind, Listing listing) {

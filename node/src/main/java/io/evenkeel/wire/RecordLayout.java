@@ -74,7 +74,9 @@ final class RecordLayout implements Layout {
     var text = new StringJoiner(", ", Layouts.simpleTag(type) + "(", ")");
     for (int i = 0; i < components.length; i++) {
       if (of.has(components[i].getAnnotatedType())) {
-        text.add(components[i].getName() + ": " + parts().layouts().get(i).describe(of));
+        Tag tag = components[i].getAnnotation(Tag.class);
+        String name = tag == null ? components[i].getName() : tag.value();
+        text.add(name + ": " + parts().layouts().get(i).describe(of));
       }
     }
     return text.toString();

@@ -3,6 +3,7 @@ package io.evenkeel.wire;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,7 +53,30 @@ final class Scalars {
   private Scalars() {}
 
   static @Nullable Layout of(Class<?> type) {
+    if (LazyBytes.class.isAssignableFrom(type)) {
+      return ofLazy(type.asSubclass(LazyBytes.class));
+    }
     return type.isEnum() ? ofEnum(type) : BY_CLASS.get(boxed(type));
+  }
+
+  private static <T extends LazyBytes> Layout ofLazy(Class<T> type) {
+    Constructor<T> constructor;
+    try {
+      constructor = type.getConstructor(byte[].class);
+    } catch (NoSuchMethodException e) {
+      throw new IllegalArgumentException(type.getName() + " has no layout", e);
+    }
+    return new Scalar<T>(
+        byte[].class.getSimpleName(),
+        type,
+        (out, value) -> out.writeBytes(value.bytes()),
+        in -> {
+          try {
+            return constructor.newInstance((Object) in.readBytes());
+          } catch (ReflectiveOperationException e) {
+            throw new MalformedException("not a valid " + type.getSimpleName(), e);
+          }
+        });
   }
 
   static Class<?> boxed(Class<?> type) {

@@ -68,7 +68,8 @@ class LeftoversTest {
             opened -> {
               disk = opened;
               RecordStore.writeNow(disk, RecordStore.begin(0, copy));
-              RecordStore.writeNow(disk, GroupRepair.rowsOf(0, listing));
+              RecordStore.writeNow(
+                  disk, GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, listing));
             });
     keepMap();
     apply(new Command.DeclareLost(0));
@@ -389,7 +390,7 @@ class LeftoversTest {
             1,
             1,
             Owner.of(0));
-    RecordStore.writeNow(disk, GroupRepair.rowsOf(0, written));
+    RecordStore.writeNow(disk, GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, written));
   }
 
   private static String lineOf(String id, long version) {

@@ -50,7 +50,7 @@ abstract class FilledStore {
         byte[] source = new byte[400];
         random.nextBytes(source);
         var listing = new Listing(INDEX, Hashes.of(id), id, source, 1, false, 0, 1, 1, Owner.of(0));
-        steps.addAll(GroupRepair.rowsOf(slot, listing));
+        steps.addAll(GroupRepair.rowsOf(RecordStore.LISTING::encode, slot, listing));
       }
     }
     try (RecordStore store = open()) {

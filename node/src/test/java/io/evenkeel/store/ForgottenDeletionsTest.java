@@ -140,7 +140,8 @@ class ForgottenDeletionsTest extends FilledStore {
     try (RecordStore store = open()) {
       long deleted = INDEX + 1;
       var listing = new Listing(deleted, 1, "other", null, 1, false, 0, 1, 1, Owner.of(0));
-      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, listing));
+      RecordStore.writeNow(
+          store.disk(), GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, listing));
       var drop =
           new Disk.Step.DeleteRange(
               Disk.Table.RECORDS,

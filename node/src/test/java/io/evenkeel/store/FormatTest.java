@@ -28,7 +28,8 @@ class FormatTest {
 
   @Test
   void theLayoutOfStoredRecordsIsPinned() {
-    assertThat(RecordStore.FORMAT).isEqualTo(7);
+    assertThat(RecordStore.FORMAT).isEqualTo(17);
+    assertThat(RecordStore.PLAIN_FORMAT).isEqualTo(7);
     assertThat(RecordStore.ENTRY.describe())
         .isEqualTo(
             "Entry(point: LogPoint(epoch: Long, position: Long), marks: Marks(mapVersion: "

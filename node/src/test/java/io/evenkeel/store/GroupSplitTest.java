@@ -56,7 +56,7 @@ class GroupSplitTest extends FilledStore {
     try (RecordStore store = open()) {
       List<Listing> newer =
           List.of(listing(LOWER.getFirst(), 2, 1), listing(UPPER.getFirst(), 2, 2));
-      RecordStore.writeNow(store.disk(), new Spares(store.disk(), 0).keep(newer, true));
+      RecordStore.writeNow(store.disk(), store.spares(0).keep(newer, true));
       RecordStore.writeNow(store.disk(), List.of(RecordStore.mark(0, Flaw.HOLES)));
       split(store);
     }

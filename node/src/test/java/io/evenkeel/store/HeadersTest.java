@@ -103,7 +103,7 @@ class HeadersTest extends FilledStore {
       assertThat(digest(store).hash()).isNotEqualTo(sound.hash());
       assertThat(digest(store).weight()).isLessThan(sound.weight());
 
-      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, whole));
+      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, whole));
       assertThat(digest(store)).isEqualTo(sound);
     }
   }

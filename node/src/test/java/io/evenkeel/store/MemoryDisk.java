@@ -83,8 +83,8 @@ public final class MemoryDisk {
     records.forEach(
         (key, value) -> {
           if (Keys.isOfKind(key, Keys.LISTING) && Keys.slotOf(key) == slotOf(from)) {
-            Listing listing = RecordStore.LISTING.decode(value);
-            steps.addAll(GroupRepair.rowsOf(slot, listing));
+            Listing listing = Compressor.withoutDictionaries(current).listingIn(value);
+            steps.addAll(GroupRepair.rowsOf(RecordStore.LISTING::encode, slot, listing));
             GroupState.count(shares, listing, 1);
           }
         });

@@ -73,7 +73,9 @@ class MigrationTest {
       for (String id : ids) {
         steps.addAll(
             GroupRepair.rowsOf(
-                group, new Listing(7, 1, id, new byte[1], 1, false, 0, 0, 1, Owner.of(1))));
+                RecordStore.LISTING::encode,
+                group,
+                new Listing(7, 1, id, new byte[1], 1, false, 0, 0, 1, Owner.of(1))));
       }
     }
     try (Disk disk = RocksDisk.open(records)) {
@@ -112,7 +114,7 @@ class MigrationTest {
       var store = new RecordStore(crashing(disk, 1), "c");
 
       assertThat(disk.get(Disk.Table.RECORDS, Keys.stamp()))
-          .isEqualTo(RecordStore.stampOf(RecordStore.FORMAT, "c", new byte[0]));
+          .isEqualTo(RecordStore.stampOf(RecordStore.PLAIN_FORMAT, "c", new byte[0]));
       assertThat(disk.get(Disk.Table.RECORDS, key)).isEqualTo(OLD_LISTING);
       assertThat(FilledStore.logOf(store, 0).lastMarks()).isEqualTo(FormatTest.ENTRY.marks());
       assertThat(store.get(0, 7, -2, "é"))

@@ -125,11 +125,16 @@ class RescueTest extends FilledStore {
   void aBadByteInTheWriteAheadLogCostsOneListing() throws IOException {
     List<String> ids = List.of("new-1", "new-2", "new-3");
     try (RecordStore store = open()) {
-      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, listing("before", 1, LISTINGS)));
+      RecordStore.writeNow(
+          store.disk(),
+          GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, listing("before", 1, LISTINGS)));
       RecordStore.writeNow(
           store.disk(),
           ids.stream()
-              .flatMap(id -> GroupRepair.rowsOf(0, listing(id, 1, LISTINGS)).stream())
+              .flatMap(
+                  id ->
+                      GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, listing(id, 1, LISTINGS))
+                          .stream())
               .toList());
     }
     flipAfter(file(".log"), "new-1", 0);
@@ -149,7 +154,9 @@ class RescueTest extends FilledStore {
     try (RecordStore store = open()) {
       RecordStore.writeNow(
           store.disk(),
-          written.stream().flatMap(each -> GroupRepair.rowsOf(0, each).stream()).toList());
+          written.stream()
+              .flatMap(each -> GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, each).stream())
+              .toList());
     }
     byte[] log = Files.readAllBytes(file(".log"));
     new Random(1).ints(300, 0, log.length).forEach(at -> log[at] ^= 1);
@@ -170,7 +177,10 @@ class RescueTest extends FilledStore {
       RecordStore.writeNow(
           store.disk(),
           ids.stream()
-              .flatMap(id -> GroupRepair.rowsOf(0, listing(id, 1, LISTINGS)).stream())
+              .flatMap(
+                  id ->
+                      GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, listing(id, 1, LISTINGS))
+                          .stream())
               .toList());
     }
     flipAfter(file(".log"), "new-1001", 0);
@@ -184,7 +194,7 @@ class RescueTest extends FilledStore {
   void aCopyWhoseNewestStateIsLostReportsTheEpochOfItsNewestListing() throws IOException {
     var later = new Listing(INDEX, 1, "later", new byte[1], 1, false, LISTINGS, 5, 1, Owner.of(0));
     try (RecordStore store = open()) {
-      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, later));
+      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, later));
     }
     Files.delete(folder.resolve("CURRENT"));
 
@@ -308,7 +318,7 @@ class RescueTest extends FilledStore {
       assertThat(new KeptMap(store).read("server-0")).isEqualTo(map);
       assertThat(ids(store, 1)).hasSize(LISTINGS);
       assertThat(store.disk().get(Disk.Table.RECORDS, Keys.stamp()))
-          .isEqualTo(RecordStore.stampOf(RecordStore.FORMAT, "ours", new byte[0]));
+          .isEqualTo(RecordStore.stampOf(RecordStore.PLAIN_FORMAT, "ours", new byte[0]));
     }
   }
 
@@ -347,8 +357,11 @@ class RescueTest extends FilledStore {
     try (RecordStore store = open()) {
       byte[] large = "early".repeat(20_000).getBytes(ISO_8859_1);
       RecordStore.writeNow(store.disk(), List.of(RecordStore.put(Keys.of(9, Keys.RECEIPT), large)));
-      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, listing("harmed", 1, 1)));
-      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, listing("late", 1, 2)));
+      RecordStore.writeNow(
+          store.disk(),
+          GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, listing("harmed", 1, 1)));
+      RecordStore.writeNow(
+          store.disk(), GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, listing("late", 1, 2)));
       log(store, new LogPoint(1, 10), listing("logged", 1, 3));
       log(store, new LogPoint(1, 11), listing("replaced", 1, 4));
       log(store, new LogPoint(2, 11), listing("late", 2, 4));
@@ -374,7 +387,8 @@ class RescueTest extends FilledStore {
   void aStoreThatCannotBeOpenedGivesWhatItsFilesHave(String harmed) throws IOException {
     String edited = IDS.getFirst();
     try (RecordStore store = open()) {
-      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, listing(edited, 1, 1)));
+      RecordStore.writeNow(
+          store.disk(), GroupRepair.rowsOf(RecordStore.LISTING::encode, 0, listing(edited, 1, 1)));
     }
     open().close();
     try (Stream<Path> files = Files.list(folder)) {
@@ -464,7 +478,9 @@ class RescueTest extends FilledStore {
   void aTableFileGivesEveryBlockButTheBadOnes() throws IOException {
     try (RecordStore store = open()) {
       for (String id : IDS) {
-        store.disk().write(GroupRepair.rowsOf(2, listing(id, 1, 1)), () -> {});
+        store
+            .disk()
+            .write(GroupRepair.rowsOf(RecordStore.LISTING::encode, 2, listing(id, 1, 1)), () -> {});
       }
     }
     open().close();

@@ -506,7 +506,8 @@ class RocksDiskTest {
       sync(disk, List.of(RecordStore.put(Keys.stamp(), new byte[] {0, 0, 0, 99})));
     }
     assertThatThrownBy(() -> Rescue.openStore(folder(), "ours"))
-        .hasMessage("the record store has format 99, and this release reads only formats 1 to 7");
+        .hasMessage(
+            "the record store has format 99, and this release reads only formats 1 to 7, and 17");
   }
 
   @Test

@@ -21,7 +21,7 @@ public final class Identity {
   public static long stamp(Listing listing) {
     return HASHER
         .hashStream()
-        .putByteArray(Objects.requireNonNull(listing.source()))
+        .putLong(Objects.requireNonNull(listing.json()).checksum())
         .putString(listing.id())
         .putLong(listing.seqNo())
         .putLong(listing.term())

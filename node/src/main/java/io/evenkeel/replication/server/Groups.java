@@ -116,6 +116,7 @@ final class Groups {
       unopened.addAll(host.store.groups());
     }
     host.map = map;
+    host.store.followFeatureLevel(map.featureLevel());
     mapChanged = true;
     List<Group> changed = map.groupsChangedSince(earlier);
     if (map.laidOut() && !isGone() && concernsThisServer(earlier, map, changed)) {

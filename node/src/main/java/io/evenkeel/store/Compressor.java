@@ -1,0 +1,178 @@
+package io.evenkeel.store;
+
+import io.evenkeel.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes and decodes one store's listings and entries, with their sources compressed.
+ *
+ * <p>A dictionary belongs to its store. It is durable there before any row needs it, is never
+ * deleted, and never leaves: all that is sent, copied or backed up has the JSON. Thread-safe.
+ */
+public final class Compressor {
+  /** Told of each source that has been compressed. */
+  interface Listener {
+    void compressed(long indexId, int jsonBytes);
+  }
+
+  /** Below this, waking another thread costs more than it saves. */
+  private static final long WORTH_HELP_BYTES = 32 << 10;
+
+  private final Disk disk;
+  private final Listener listener;
+  private final NavigableMap<Integer, ZstdDictionary> byNumber =
+      new ConcurrentSkipListMap<>(Map.of(0, ZstdDictionary.NONE));
+
+  /** An index that has had no choice made in this run takes the newest. */
+  private final Map<Long, ZstdDictionary> byIndex = new ConcurrentHashMap<>();
+
+  private volatile boolean on;
+
+  Compressor(Disk disk, Listener listener) {
+    this.disk = disk;
+    this.listener = listener;
+  }
+
+  /**
+   * Gives a new store the dictionaries that a rescue has found. It blocks.
+   *
+   * @param on whether the damaged store compressed its sources
+   */
+  public static Compressor rescued(Disk disk, DictionaryRows found, boolean on) {
+    Compressor compressor = withoutDictionaries(disk);
+    for (ZstdDictionary each : found.whole()) {
+      RecordStore.writeNow(disk, DictionaryRows.stepsToStore(each));
+      compressor.add(each);
+    }
+    compressor.on = on;
+    return compressor;
+  }
+
+  /** Reads the rows of a disk that has no dictionary. */
+  public static Compressor withoutDictionaries(Disk disk) {
+    return new Compressor(disk, (_, _) -> {});
+  }
+
+  /** Call it once the store's stamp durably has {@link RecordStore#FORMAT}. */
+  void turnOn() {
+    on = true;
+  }
+
+  /** Call it once the dictionary is durable. */
+  void add(ZstdDictionary dictionary) {
+    byNumber.put(dictionary.number(), dictionary);
+  }
+
+  void choose(long indexId, ZstdDictionary dictionary) {
+    byIndex.put(indexId, dictionary);
+  }
+
+  List<ZstdDictionary> newestFirst() {
+    return List.copyOf(byNumber.reversed().values());
+  }
+
+  ZstdDictionary dictionaryOf(long indexId) {
+    ZstdDictionary chosen = byIndex.get(indexId);
+    return chosen != null ? chosen : byNumber.lastEntry().getValue();
+  }
+
+  Compressed compress(byte[] json, long indexId) {
+    Compressed compressed = Compressed.of(this, dictionaryOf(indexId), json);
+    listener.compressed(indexId, json.length);
+    return compressed;
+  }
+
+  StoreException condemn(String why) {
+    return disk.condemn(why);
+  }
+
+  /** Lets a spare core start on listings that the disk's thread will encode, from their end. */
+  void prepare(List<Listing> listings) {
+    long bytes = 0;
+    for (Listing each : listings) {
+      bytes += each.bytes();
+    }
+    if (on && bytes >= WORTH_HELP_BYTES) {
+      disk.ifCoresAreSpare(() -> listings.reversed().forEach(this::compressed));
+    }
+  }
+
+  public byte[] encode(Listing listing) {
+    return on && !listing.deleted()
+        ? RecordStore.LISTING.encode(compressed(listing), RecordStore.FORMAT)
+        : RecordStore.LISTING.encode(listing);
+  }
+
+  byte[] encode(Entry entry) {
+    return on
+        ? RecordStore.ENTRY.encode(replacing(entry, this::compressed), RecordStore.FORMAT)
+        : RecordStore.ENTRY.encode(entry);
+  }
+
+  /** For a listing's row. */
+  public boolean hasDictionaryFor(byte[] row) {
+    Listing stored = RecordStore.LISTING.decodeAsStored(row);
+    try {
+      var _ = isCompressed(row) ? readable(stored) : stored;
+      return true;
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
+
+  /** Throws {@link MalformedException}, also if the store lacks the dictionary. */
+  public Listing listingIn(byte[] row) {
+    Listing stored = RecordStore.LISTING.decodeAsStored(row);
+    return isCompressed(row) ? readable(stored) : stored;
+  }
+
+  public Entry entryIn(byte[] row) {
+    Entry stored = RecordStore.ENTRY.decodeAsStored(row);
+    return isCompressed(row) ? replacing(stored, this::readable) : stored;
+  }
+
+  /** For the row of a listing or an entry. */
+  public static boolean isCompressed(byte[] row) {
+    return RowCodec.formatOf(row) == RecordStore.FORMAT;
+  }
+
+  private Listing compressed(Listing listing) {
+    Source source = listing.json();
+    return source == null
+        ? listing
+        : listing.withJson(new Source(source.compressedBy(this, listing.indexId())));
+  }
+
+  private Listing readable(Listing stored) {
+    byte @Nullable [] bytes = stored.source();
+    return bytes == null
+        ? stored
+        : stored.withJson(new Source(Compressed.read(this, bytes, this::numbered)));
+  }
+
+  private ZstdDictionary numbered(int number) {
+    ZstdDictionary dictionary = byNumber.get(number);
+    if (dictionary == null) {
+      throw new MalformedException("its dictionary, number " + number + ", is missing");
+    }
+    return dictionary;
+  }
+
+  private static Entry replacing(Entry entry, UnaryOperator<Listing> change) {
+    var edits = new ArrayList<Edit>(entry.edits().size());
+    for (Edit edit : entry.edits()) {
+      edits.add(
+          edit instanceof Edit.Write(Listing listing, boolean first)
+              ? new Edit.Write(change.apply(listing), first)
+              : edit);
+    }
+    return new Entry(entry.point(), entry.marks(), edits, entry.receipt(), entry.millis());
+  }
+}
