@@ -38,3 +38,17 @@ CPU microseconds for the best 10 in one segment, where two thirds of the listing
 ## Wrong guesses
 
 OpenSearch 3.5 corrected each of these: `Math.max` of two ints is a double; `?:` promotes its branches only if neither is a `def`; `n += 1.5` keeps a listing's int an int; a `scaled_float` is multiplied by its factor's reciprocal.
+
+## Busy counters
+
+An update is a read and a conditional write at the router, so N clients on one listing cost up to N tries each.
+
+| Option | Why not |
+|---|---|
+| Retry at the router | Kept for what the leader cannot vouch for. With 16 clients and two routers it made 65 to 79 increments a second. |
+| Combine one router's increments into one write | They would share a version and a date, and one client's hanging up would stop the others. Routers still conflict. |
+| Chain each write on the last one that its router sent | A busy router always has a write under way, so another's read is always stale, and it starves. |
+| Do the whole update at the leader | Checking, analysing and new fields would move to its loop. |
+| **The leader runs the script again, if only numbers differ** | Chosen. The router's check and words still hold. The same load made 243 to 285 a second, and a bulk of 3,000 increments to one id took 0.74 s. |
+
+Those are single runs of cold nodes that shared three cores with their client. One OpenSearch node without a replica made about 720 a second, and took 0.36 s.

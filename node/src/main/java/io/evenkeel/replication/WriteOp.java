@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Since;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param basis the version that the router judged it by, which must still be the stored one
  *     whatever its condition says. {@link #NO_LISTING} if there was none, and null if it did not
  *     look
+ * @param rerun lets it go ahead on a later version than its condition names
  */
 public record WriteOp(
     Kind kind,
@@ -32,7 +34,8 @@ public record WriteOp(
     Condition condition,
     boolean needsNewestMapping,
     @Nullable Arrival arrival,
-    Condition.@Since(WriteOp.BASIS_LEVEL) @Nullable IfSeqNo basis) {
+    Condition.@Since(WriteOp.BASIS_LEVEL) @Nullable IfSeqNo basis,
+    @Since(Rerun.LEVEL) @Nullable Rerun rerun) {
   public static final int BASIS_LEVEL = 17;
   public static final Condition.IfSeqNo NO_LISTING = new Condition.IfSeqNo(-1, -1);
 
@@ -131,6 +134,7 @@ public record WriteOp(
         condition,
         needsNewestMapping,
         arrival,
+        null,
         null);
   }
 
@@ -155,6 +159,7 @@ public record WriteOp(
     Fields fields = fields();
     return 64
         + (fields == null ? 0 : fields.bytes())
+        + (rerun == null ? 0 : rerun.bytes())
         + id.length()
         + 8L * words.length
         + analysis.length
@@ -162,14 +167,36 @@ public record WriteOp(
   }
 
   public WriteOp arrived(Arrival when) {
-    return with(when, basis);
+    return with(when, basis, rerun);
   }
 
   public WriteOp on(Condition.@Nullable IfSeqNo judged) {
-    return with(arrival, judged);
+    return with(arrival, judged, rerun);
   }
 
-  private WriteOp with(@Nullable Arrival when, Condition.@Nullable IfSeqNo judged) {
+  public WriteOp rerunning(@Nullable Rerun script) {
+    return with(arrival, basis, script);
+  }
+
+  /** The same with a source of the same words, which was made from that version. */
+  WriteOp rebased(Listing stored, byte[] newSource) {
+    return new WriteOp(
+        kind,
+        indexId,
+        mappingVersion,
+        id,
+        newSource,
+        words,
+        Change.UNANALYSED,
+        new Condition.IfSeqNo(stored.seqNo(), stored.term()),
+        needsNewestMapping,
+        arrival,
+        basis,
+        null);
+  }
+
+  private WriteOp with(
+      @Nullable Arrival when, Condition.@Nullable IfSeqNo judged, @Nullable Rerun script) {
     return new WriteOp(
         kind,
         indexId,
@@ -181,7 +208,8 @@ public record WriteOp(
         condition,
         needsNewestMapping,
         when,
-        judged);
+        judged,
+        script);
   }
 
   public static WriteOp delete(long indexId, int mappingVersion, String id, Condition condition) {

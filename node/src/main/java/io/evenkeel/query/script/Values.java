@@ -3,7 +3,10 @@ package io.evenkeel.query.script;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Values {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+  private static final DateTimeFormatter STORED_TIME =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSXXX", Locale.ROOT);
 
   record Point(double lat, double lon) {}
 
@@ -38,6 +43,8 @@ final class Values {
       case Float n -> NODES.numberNode(n.floatValue());
       case Double n -> NODES.numberNode(n.doubleValue());
       case Boolean b -> NODES.booleanNode(b);
+      case ZonedDateTime date -> NODES.textNode(STORED_TIME.format(date));
+      case Instant time -> json(time.atZone(ZoneOffset.UTC));
       default -> NODES.textNode(text(value));
     };
   }

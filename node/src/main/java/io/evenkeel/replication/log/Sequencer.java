@@ -6,6 +6,7 @@ import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Placer;
+import io.evenkeel.replication.Rerun;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.log.Dates.Verdict;
@@ -175,12 +176,14 @@ final class Sequencer {
   }
 
   /** Returns null if the write has to wait. */
-  private Receipt.@Nullable Item decide(WriteOp op, List<WriteOp> following) {
-    if (passedOver.contains(op.id()) || refused.contains(op.chain())) {
+  private Receipt.@Nullable Item decide(WriteOp sent, List<WriteOp> following) {
+    if (passedOver.contains(sent.id()) || refused.contains(sent.chain())) {
       return null;
     }
-    long hash = Hashes.of(op.id());
-    Listing before = stored(op, hash);
+    long hash = Hashes.of(sent.id());
+    Listing before = stored(sent, hash);
+    WriteOp op = Rerun.on(before, sent);
+    replacedBytes += Rerun.cost(sent);
     var id = new ListingId(op.indexId(), op.id());
     if (decided.add(op.id()) && isOvertaken(id)) {
       obstacle = Obstacle.OVERTAKEN;
@@ -307,12 +310,14 @@ final class Sequencer {
     var run = new Run(op, 0, following);
     Listing replaced = before;
     Footprint footprint = footprintOf(op, before);
+    long cost = 0;
     // An edit is searchable when it is acknowledged, so it must not be logged as a new listing.
-    while (before != null && !before.deleted() && run.goesOn()) {
-      WriteOp next = run.following.getFirst();
+    while (before != null && !before.deleted() && run.goesOn() && cost < MOST_REPLACED_BYTES) {
       long seqNo = marks.nextSeqNo(op.indexId()) + run.rewrites;
       Listing latest =
           versionAfter(replaced, footprint, run.last, hash, seqNo, Owner.of(Owner.NOBODY));
+      cost += Rerun.cost(run.following.getFirst());
+      WriteOp next = Rerun.on(latest, run.following.getFirst());
       Footprint left = footprintAfter(footprint, run.last, latest);
       if (refused.contains(next.chain()) || !isInTime(next, left)) {
         break;
@@ -378,6 +383,8 @@ final class Sequencer {
         break;
       }
       bytes += before == null || before.source() == null ? 0 : before.source().length;
+      bytes += Rerun.cost(op);
+      op = Rerun.on(before, op);
       if (Versions.allow(op, before)
           && isInTime(op, footprintOf(op, before))
           && !isWordless(op, before)) {

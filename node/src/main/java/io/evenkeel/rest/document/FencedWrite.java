@@ -15,6 +15,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.analysis.Budget;
+import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
 import java.util.Arrays;
 import java.util.Map;
@@ -68,7 +69,7 @@ record FencedWrite(Fence fence, String id, @Nullable Listing stored) {
                 throw refusal("with a hidden field");
               }
               return before != null && keepHidden(Json.parseObject(before), listing, "", this::seen)
-                  ? Update.toBytes(listing)
+                  ? StrictJson.bytes(listing)
                   : given;
             });
     return Bytes.of(whole).atMost(Limits.LISTING_BYTES, "the updated listing").toArray();

@@ -7,9 +7,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
 import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.query.script.ScriptException;
+import io.evenkeel.query.script.UpdateScript;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Rerun;
+import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
@@ -38,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingAction {
   private static final String NOOP = "noop";
 
-  /** So often a scoped user's write is judged again, when others to its id keep coming between. */
+  /** So often a script or a scoped user's write starts again, when others keep coming between. */
   private static final int MOST_NEW_BASES = 200;
 
   private final @Nullable SourceFilter shownByDefault;
@@ -58,6 +62,11 @@ final class PendingAction {
   /** Null unless the user is scoped, and the stored listing has been read. */
   private @Nullable FencedWrite fenced;
 
+  /** Null unless it has a script, which the leader can run again. */
+  private @Nullable Rerun rerun;
+
+  private boolean scripted;
+  private boolean onlyAdds;
   private int newBases;
   private boolean refusedByMapping;
   private boolean confirmsNoop;
@@ -65,6 +74,7 @@ final class PendingAction {
   private boolean settledAsNoop;
   private int lostRaces;
   private long judgedVersion;
+  private long nowMillis;
   private @Nullable OpenIndex index;
   private WriteOp.Kind kind;
   private Condition condition;
@@ -106,7 +116,11 @@ final class PendingAction {
           Budget.current().holdTree((long) action.body().length() + listingBytes);
           ObjectNode body = action.body().json();
           action.options().forEach(body::putIfAbsent);
-          use.accept(Update.parse(body, shownByDefault));
+          try {
+            use.accept(Update.parse(body, shownByDefault));
+          } catch (ScriptException e) {
+            throw ScriptedEdit.inUpdate(e);
+          }
           return true;
         });
   }
@@ -114,6 +128,8 @@ final class PendingAction {
   private void checkUpdate(Update update) {
     upserts = update.upsert() != null;
     shown = update.shown();
+    scripted = update.script() != null;
+    onlyAdds = update.script() != null && update.script().onlyAdds();
     action = action.under(update.condition());
     condition = action.condition();
     if (upserts && condition instanceof Condition.IfSeqNo) {
@@ -177,6 +193,31 @@ final class PendingAction {
     return isUpdate() || index().fence() != null;
   }
 
+  /**
+   * Whether it can be sent together with an earlier job of its id. Their order must not matter, and
+   * the leader must be likely to base each on the last.
+   */
+  boolean mayAccompany(PendingAction earlier) {
+    return isPlainAddition() && earlier.isPlainAddition() && upserts == earlier.upserts;
+  }
+
+  private boolean isPlainAddition() {
+    return onlyAdds && lostRaces < 2 && mayRerun();
+  }
+
+  /** A reply that shows the listing must show what was stored. */
+  private boolean mayRerun() {
+    return action.condition() instanceof Condition.None
+        && (shown == null || !shown.enabled())
+        && index().fence() == null;
+  }
+
+  private int mostRetries() {
+    return scripted && action.condition() instanceof Condition.None
+        ? Math.max(MOST_NEW_BASES, action.retries())
+        : action.retries();
+  }
+
   /** Takes the listing as it has been read from that index. */
   void baseOn(ReadResult stored, OpenIndex from, Indexes indexes) {
     Fence fence = from.fence();
@@ -186,6 +227,8 @@ final class PendingAction {
     }
     fenced = fence == null ? null : FencedWrite.over(stored, fence, action.id());
     if (isUpdate()) {
+      index = from;
+      nowMillis = indexes.nowMillis();
       baseOn(fenced == null ? stored : fenced.shown(), indexes.groupsConfirmNoops());
     }
   }
@@ -198,7 +241,7 @@ final class PendingAction {
    */
   void baseOn(ReadResult stored, boolean groupsConfirmNoops) {
     // It has no conflict to report, so it goes on by reads once its retries are spent.
-    confirmsNoop = groupsConfirmNoops && lostRaces <= action.retries();
+    confirmsNoop = groupsConfirmNoops && lostRaces <= mostRetries();
     base = stored instanceof ReadResult.Found found ? found.listing().source() : null;
     withUpdate(base == null ? 0 : base.length, changes -> baseOn(stored, changes));
   }
@@ -220,6 +263,11 @@ final class PendingAction {
         }
         kind = WriteOp.Kind.CREATE;
         condition = Condition.NONE;
+        if (changes.script() != null && changes.scriptsUpsert()) {
+          ScriptedEdit made = edit(changes.script(), 0, Json.parseObject(source));
+          source = made.writes() ? made.source().toArray() : null;
+          outcome = made.writes() ? null : noop(-1, Versions.NO_SEQ_NO, 0);
+        }
       }
     }
   }
@@ -234,7 +282,22 @@ final class PendingAction {
                   action.id(), wanted.seqNo(), wanted.term(), listing.seqNo(), listing.term()));
     }
     byte[] before = Objects.requireNonNull(listing.source());
-    byte[] after = changes.applyTo(Json.parseObject(before));
+    byte[] after;
+    if (changes.script() == null) {
+      after = changes.applyTo(Json.parseObject(before));
+    } else {
+      ScriptedEdit made = edit(changes.script(), listing.version(), Json.parseObject(before));
+      fields = changes.withUpsert(made.fields());
+      if (made.deletes()) {
+        source = null;
+        return;
+      }
+      after = made.writes() ? made.source().toArray() : null;
+      if (made.writes() && mayRerun()) {
+        rerun =
+            Rerun.of(made.script().text(), made.context(), made.edit().source(), index().schema());
+      }
+    }
     if (after == null && confirmsNoop) {
       source = null;
       condition = new Condition.Unchanged(new Condition.IfSeqNo(listing.seqNo(), listing.term()));
@@ -243,6 +306,11 @@ final class PendingAction {
     } else {
       source = Bytes.of(after).atMost(Limits.LISTING_BYTES, "the updated listing").toArray();
     }
+  }
+
+  private ScriptedEdit edit(UpdateScript script, long version, ObjectNode listing) {
+    return ScriptedEdit.of(
+        script, new UpdateScript.Context(index().name(), action.id(), version, nowMillis), listing);
   }
 
   private ActionResult noop(long version, long seqNo, long term) {
@@ -285,7 +353,9 @@ final class PendingAction {
             condition,
             true,
             null,
-            basis);
+            basis,
+            // Under a later mapping, its numbers may have words.
+            index.info().equals(index().info()) ? rerun : null);
   }
 
   /** How far the hashes of its words outweigh what its size has been charged for. */
@@ -322,7 +392,7 @@ final class PendingAction {
                 "the listing was not written: another write came before each try"));
       }
     } else if (isUpdate()
-        && (unchanged || lostRaces < action.retries())
+        && (unchanged || lostRaces < mostRetries())
         && result instanceof WriteResult.Failed failed
         && failed.status() == 409) {
       lostRaces++;
@@ -392,6 +462,7 @@ final class PendingAction {
   int forgetListing() {
     base = null;
     fenced = null;
+    rerun = null;
     source = isUpdate() ? null : source;
     checked = null;
     byte[] kept = outcome instanceof ActionResult.Done done ? done.source() : null;

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.http.Errors;
+import io.evenkeel.http.Json;
+import io.evenkeel.query.script.ScriptException;
+import io.evenkeel.query.script.UpdateScript;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
@@ -15,6 +18,7 @@ import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Stamps;
 import java.util.ArrayList;
@@ -23,7 +27,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +57,14 @@ public record Rewrites(
    */
   private static final int FIRST_READ = 8;
 
-  /** What became of one listing: an error, or else whether its write made a new one. */
-  public record Result(@Nullable ApiException error, boolean created) {}
+  /** What became of one listing: an error, or else OpenSearch's word for what was done. */
+  public record Result(@Nullable ApiException error, String done) {
+    static final Result NOOP = new Result(null, "noop");
+
+    public static Result of(ApiException error) {
+      return new Result(error, "");
+    }
+  }
 
   /**
    * Each delete holds only for the version that was found, and only if its stored source matches
@@ -65,6 +77,64 @@ public record Rewrites(
    */
   public Map<String, Result> delete(
       List<Listing> found, Predicate<Listing> matches, Map<Integer, Stamps> starts) {
+    return change(
+        found,
+        matches,
+        starts,
+        stored ->
+            action(Action.Type.DELETE, stored, Condition.Untouched.since(stored), Action.NO_BODY));
+  }
+
+  /** Runs a script on each listing, by the rules of {@link #delete}. Its first error ends all. */
+  public Map<String, Result> edit(
+      List<Listing> found,
+      Predicate<Listing> matches,
+      Map<Integer, Stamps> starts,
+      UpdateScript script) {
+    var noops = new ArrayList<String>();
+    Map<String, Result> results =
+        change(
+            found,
+            matches,
+            starts,
+            stored -> {
+              Action action = edited(stored, script);
+              if (action == null) {
+                noops.add(stored.id());
+              }
+              return action;
+            });
+    noops.forEach(id -> results.put(id, Result.NOOP));
+    return results;
+  }
+
+  private @Nullable Action edited(Listing stored, UpdateScript script) {
+    var context =
+        new UpdateScript.Context(index.name(), stored.id(), stored.version(), indexes.nowMillis());
+    Condition untouched = Condition.Untouched.since(stored);
+    byte[] source = requireNonNull(stored.source());
+    return Budget.run(
+            Budget.For.LISTING,
+            () -> {
+              Budget.current().holdTree(source.length);
+              var made = ScriptedEdit.of(script, context, Json.parseObject(source));
+              if (made.writes()) {
+                return Optional.of(action(Action.Type.INDEX, stored, untouched, made.source()));
+              } else if (made.deletes()) {
+                return Optional.of(action(Action.Type.DELETE, stored, untouched, Action.NO_BODY));
+              } else if (!made.edit().op().equals("noop")) {
+                throw new ScriptException("[ctx.op] must be [noop], [index] or [delete]");
+              }
+              return Optional.<Action>empty();
+            })
+        .orElse(null);
+  }
+
+  private Map<String, Result> change(
+      List<Listing> found,
+      Predicate<Listing> matches,
+      Map<Integer, Stamps> starts,
+      Function<Listing, @Nullable Action> change) {
     return withSources(
         found,
         index,
@@ -92,12 +162,12 @@ public record Rewrites(
           }
           if (!matches.test(stored)) {
             LOG.warn(
-                "A delete by query spared a hit that does not match: the search index of [{}] may be damaged on server {}",
+                "A write by query spared a hit that does not match: the search index of [{}] may be damaged on server {}",
                 index.name(),
                 stored.owner().server());
             return null;
           }
-          return action(Action.Type.DELETE, hit, Condition.Untouched.since(stored), Action.NO_BODY);
+          return change.apply(stored);
         });
   }
 
@@ -163,8 +233,11 @@ public record Rewrites(
             actions.add(action);
             heldBytes += action.body().length();
           }
+        } catch (ScriptException e) {
+          results.put(part.get(i).id(), Result.of(e));
+          return results;
         } catch (RuntimeException e) {
-          results.put(part.get(i).id(), new Result(Errors.explain(e), false));
+          results.put(part.get(i).id(), Result.of(Errors.explain(e)));
         }
       }
       from += part.size();
@@ -192,8 +265,12 @@ public record Rewrites(
     for (int i = 0; i < actions.size(); i++) {
       ActionResult outcome = outcomes.get(i);
       String id = actions.get(i).id();
-      ApiException error = outcome instanceof ActionResult.Failed(ApiException why) ? why : null;
-      results.put(id, new Result(error, outcome.status() == 201));
+      results.put(
+          id,
+          switch (outcome) {
+            case ActionResult.Failed failed -> Result.of(failed.error());
+            case ActionResult.Done done -> new Result(null, done.result());
+          });
     }
     return results;
   }

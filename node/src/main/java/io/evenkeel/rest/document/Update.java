@@ -1,20 +1,17 @@
 package io.evenkeel.rest.document;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.query.script.ScriptText;
+import io.evenkeel.query.script.UpdateScript;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.Fields.Upsert;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.runtime.ApiException;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.math.BigDecimal;
+import io.evenkeel.schema.json.StrictJson;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +20,15 @@ import org.jspecify.annotations.Nullable;
  * The body of an {@code _update}.
  *
  * @param changes merged into the listing: objects field by field, anything else by replacing it
+ * @param script edits the listing instead
+ * @param scriptsUpsert whether the script edits the upsert too
  * @param upsert the listing to create if there is none
  * @param shown what of the updated listing to return, if anything
  */
 record Update(
     ObjectNode changes,
+    @Nullable UpdateScript script,
+    boolean scriptsUpsert,
     @Nullable ObjectNode upsert,
     boolean detectsNoop,
     @Nullable SourceFilter shown,
@@ -35,6 +36,7 @@ record Update(
   private static final Set<String> FIELDS =
       Set.of(
           "doc",
+          "script",
           "upsert",
           "doc_as_upsert",
           "detect_noop",
@@ -46,16 +48,24 @@ record Update(
   static Update parse(ObjectNode body, @Nullable SourceFilter shownByDefault) {
     Invalid.refuseUnknownFields("[UpdateRequest]", body, FIELDS);
     ObjectNode changes = object(body, "doc");
-    if (changes == null) {
-      throw Invalid.request("script or doc is missing");
+    boolean scripted = body.has("script");
+    if (scripted == (changes != null)) {
+      throw Invalid.request(
+          scripted ? "can't provide both script and doc" : "script or doc is missing");
     }
     if (body.path("if_seq_no").isNull() || body.path("if_primary_term").isNull()) {
       throw Invalid.request("if_seq_no and if_primary_term must not be null");
     }
     var flags = Json.scalars(body);
-    flags.choice("scripted_upsert", "false");
+    if (scripted && flags.flag("doc_as_upsert", false)) {
+      throw Invalid.request("doc must be specified if doc_as_upsert is enabled");
+    } else if (!scripted) {
+      flags.choice("scripted_upsert", "false");
+    }
     return new Update(
-        changes,
+        changes == null ? Json.object() : changes,
+        scripted ? new UpdateScript(ScriptText.of(body.get("script"))) : null,
+        flags.flag("scripted_upsert", false),
         flags.flag("doc_as_upsert", false) ? changes : object(body, "upsert"),
         flags.flag("detect_noop", true),
         body.has("_source") ? SourceFilter.parse(body.get("_source")) : shownByDefault,
@@ -74,24 +84,36 @@ record Update(
    * The listing with the changes made, or null if they change nothing and that is to be noticed.
    */
   byte @Nullable [] applyTo(ObjectNode listing) {
-    return merge(listing, changes) || !detectsNoop ? toBytes(listing) : null;
+    return merge(listing, changes) || !detectsNoop ? StrictJson.bytes(listing) : null;
   }
 
+  /** Until a script has run, they are all. */
   Fields fields() {
-    Fields fields = Fields.of(changes);
+    return withUpsert(script == null ? Fields.of(changes) : Fields.touched(null, script.family()));
+  }
+
+  Fields withUpsert(Fields fields) {
     return upsert == null
         ? fields
-        : fields.upserting(changes.equals(upsert) ? Upsert.THE_SAME : Upsert.ANOTHER);
+        : fields.upserting(
+            script == null && changes.equals(upsert) ? Upsert.THE_SAME : Upsert.ANOTHER);
   }
 
   /** The same for a listing that exists, but that it leaves those fields as they are. */
   Update without(Fields fields) {
     ObjectNode rest = fields.removedFrom(changes);
-    return new Update(rest, changes.equals(upsert) ? rest : upsert, detectsNoop, shown, condition);
+    return new Update(
+        rest,
+        script,
+        scriptsUpsert,
+        changes.equals(upsert) ? rest : upsert,
+        detectsNoop,
+        shown,
+        condition);
   }
 
   byte @Nullable [] upsertSource() {
-    return upsert == null ? null : toBytes(upsert);
+    return upsert == null ? null : StrictJson.bytes(upsert);
   }
 
   private static boolean merge(ObjectNode target, ObjectNode changes) {
@@ -105,27 +127,5 @@ record Update(
       }
     }
     return changed;
-  }
-
-  static byte[] toBytes(ObjectNode listing) {
-    var bytes = new ByteArrayOutputStream();
-    try (JsonGenerator json = new DecimalsKept(Json.MAPPER.createGenerator(bytes))) {
-      Json.MAPPER.writeTree(json, listing);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteArray();
-  }
-
-  /** Written as a whole number, {@code 1.2345678E7} would map a new field as a long. */
-  private static final class DecimalsKept extends JsonGeneratorDelegate {
-    DecimalsKept(JsonGenerator json) {
-      super(json, false);
-    }
-
-    @Override
-    public void writeNumber(BigDecimal number) throws IOException {
-      super.writeNumber(number.scale() == 0 ? number.setScale(1) : number);
-    }
   }
 }

@@ -221,7 +221,8 @@ final class Writer {
       for (List<PendingAction> round : rounds(jobs)) {
         for (List<PendingAction> open = stillOpen(round); !open.isEmpty(); open = stillOpen(open)) {
           OpenIndex index = stillMeant(open);
-          if (index == null || !attempt(index, open)) {
+          // Those that went together and have lost their races go on one by one.
+          if (index == null || !attempt(index, rounds(open).getFirst())) {
             return false;
           }
         }
@@ -275,25 +276,30 @@ final class Writer {
 
   /**
    * Groups the jobs that can be sent together. Plain writes to one id keep their order within a
-   * batch. An update reads first and may retry, so it shares a round with no other job of its id.
+   * batch. An update reads first and may retry, so it shares a round with no other job of its id,
+   * unless both only add to numbers.
    */
   private static List<List<PendingAction>> rounds(List<PendingAction> jobs) {
     if (jobs.stream().noneMatch(PendingAction::readsFirst)) {
       return List.of(jobs);
     }
-    record Placed(int round, boolean update) {}
+    record Placed(int round, PendingAction job) {}
     var rounds = new ArrayList<List<PendingAction>>();
     var lastById = new HashMap<String, Placed>();
     for (PendingAction job : jobs) {
       Placed last = lastById.get(job.action().id());
-      int round = last == null ? 0 : last.round() + (last.update() || job.readsFirst() ? 1 : 0);
-      lastById.put(job.action().id(), new Placed(round, job.readsFirst()));
+      int round = last == null ? 0 : last.round() + (mustFollow(job, last.job()) ? 1 : 0);
+      lastById.put(job.action().id(), new Placed(round, job));
       if (round == rounds.size()) {
         rounds.add(new ArrayList<>());
       }
       rounds.get(round).add(job);
     }
     return rounds;
+  }
+
+  private static boolean mustFollow(PendingAction job, PendingAction earlier) {
+    return (earlier.readsFirst() || job.readsFirst()) && !job.mayAccompany(earlier);
   }
 
   /** Takes on the first of the jobs, or all. Returns false if it has met a change to the index. */

@@ -93,6 +93,10 @@ public final class Indexes {
     return coordination.map().featureLevel() >= WriteOp.BASIS_LEVEL;
   }
 
+  public long nowMillis() {
+    return clock.millis();
+  }
+
   public boolean groupsConfirmNoops() {
     return coordination.map().featureLevel() >= Unchanged.LEVEL;
   }

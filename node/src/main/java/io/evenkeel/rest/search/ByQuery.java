@@ -52,7 +52,7 @@ import org.jspecify.annotations.Nullable;
  * One {@code _delete_by_query}, {@code _update_by_query} or {@code _reindex}. It pages through the
  * matches in order of id, and fetches each page while it writes the last. A hit is the version of a
  * listing that matched, and a delete or update holds only for that version, so no edit made since
- * is ever undone. A delete also spares what was written since the request came.
+ * is ever undone. A delete or a script also spares what was written since the request came.
  */
 public final class ByQuery implements TaskWork {
   /** The pauses before whatever met an overload is tried again. */
@@ -125,7 +125,7 @@ public final class ByQuery implements TaskWork {
     arrival = WriteOp.Arrival.of(http.arrived(), false);
     long nowMillis = searcher.clock().millis();
     indexes.catchUp();
-    if (kind == Kind.DELETE) {
+    if (request.changesMatches()) {
       stopEarlierFirstWrites(http.permit());
     }
     List<OpenIndex> selected = request.indexes().select(indexes.catalog());
@@ -145,7 +145,7 @@ public final class ByQuery implements TaskWork {
       var _ =
           source.check(); // A refusal by the last index must come before any write to the first.
     }
-    if (kind != Kind.UPDATE) {
+    if (kind != Kind.UPDATE || request.changesMatches()) {
       indexes.requireMeantOnArrival(
           request.indexes().parts(), selected, http.arrived(), http.permit());
     }
@@ -226,15 +226,14 @@ public final class ByQuery implements TaskWork {
         tally.add(
             "",
             "",
-            new Rewrites.Result(
-                ApiException.unanswered(late.name() + ": " + late.reason()), false));
+            Rewrites.Result.of(ApiException.unanswered(late.name() + ": " + late.reason())));
       }
     }
     return tally.result().toString();
   }
 
   private List<Refresher.Delete> deletes() {
-    if (request.kind() != Kind.DELETE) {
+    if (!request.changesMatches()) {
       return List.of();
     }
     return sources.stream()
@@ -391,7 +390,9 @@ public final class ByQuery implements TaskWork {
     var rewrites =
         new Rewrites(indexes, refresher.documents(), page.index(), permit, arrival, claim);
     Destination destination = request.destination();
-    if (destination == null) {
+    if (request.script() != null) {
+      return rewrites.edit(found, stored -> stillMatches(page, stored), starts, request.script());
+    } else if (destination == null) {
       return request.kind() == Kind.DELETE
           ? rewrites.delete(found, stored -> stillMatches(page, stored), starts)
           : rewrites.index(found);

@@ -8,6 +8,8 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.parse.NullOptions;
 import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.query.script.ScriptText;
+import io.evenkeel.query.script.UpdateScript;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.document.Destination;
 import io.evenkeel.rest.document.WriteEndpoints;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * A {@code _delete_by_query}, {@code _update_by_query} or {@code _reindex} as the client stated it.
  *
  * @param destination where a reindex writes; otherwise null
+ * @param script what an update does to each match, if anything
  * @param search the body of the search for its pages, which are in order of id
  * @param perSecond the most listings to write in a second, or -1 for no limit
  */
@@ -32,6 +35,7 @@ record ByQueryRequest(
     Kind kind,
     IndexExpression indexes,
     @Nullable Destination destination,
+    @Nullable UpdateScript script,
     ObjectNode search,
     Map<String, String> queryParameters,
     boolean proceedsOnConflict,
@@ -41,7 +45,7 @@ record ByQueryRequest(
   /** What is done with each match. */
   enum Kind {
     DELETE("_delete_by_query", "delete/byquery"),
-    /** Writes it again, which indexes it under the current mapping. */
+    /** Writes it again, perhaps through a script, which indexes it under the current mapping. */
     UPDATE("_update_by_query", "update/byquery"),
     REINDEX("_reindex", "reindex");
 
@@ -82,11 +86,14 @@ record ByQueryRequest(
         body,
         kind == Kind.REINDEX
             ? Set.of("source", "dest", "conflicts", "max_docs")
-            : Set.of("query", "conflicts", "max_docs", "size", "_source"));
+            : Set.of("query", "conflicts", "max_docs", "size", "_source", "script"));
+    if (kind == Kind.DELETE && body.has("script")) {
+      throw Invalid.request("a delete by query takes no [script]");
+    }
     if (body.path("max_docs").isNull()) {
       throw Invalid.request("[max_docs] is null");
     }
-    if (kind != Kind.UPDATE && request.params().has("routing")) {
+    if ((kind != Kind.UPDATE || body.has("script")) && request.params().has("routing")) {
       throw Invalid.request("[routing] is not supported, since it would not limit what is written");
     }
     Params inBody = Json.scalars(body);
@@ -150,6 +157,8 @@ record ByQueryRequest(
       throw Invalid.request(
           "[size] and [scroll_size] cannot be [0]. Use [_count] to see how many listings match");
     }
+    UpdateScript script =
+        body.has("script") ? new UpdateScript(ScriptText.of(body.get("script"))) : null;
     ObjectNode search =
         body.retain("query")
             .put("_source", false)
@@ -161,6 +170,7 @@ record ByQueryRequest(
         kind,
         indexes,
         destination,
+        script,
         search,
         queryParameters,
         params.choice("conflicts", "abort", "proceed").equals("proceed"),
@@ -183,6 +193,11 @@ record ByQueryRequest(
       throw ApiException.badRequest(
           "[max_docs] set to two different values [" + stated + "] and [" + used + "]");
     }
+  }
+
+  /** Whether it can change what it matches, and so must keep its order with other writes. */
+  boolean changesMatches() {
+    return kind == Kind.DELETE || script != null;
   }
 
   String description() {

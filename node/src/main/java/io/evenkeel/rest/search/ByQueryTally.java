@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.RestResponse;
+import io.evenkeel.query.script.ScriptException;
 import io.evenkeel.rest.document.Rewrites;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Platform;
@@ -24,9 +25,12 @@ final class ByQueryTally {
   private final ArrayNode failures = Json.MAPPER.createArrayNode();
   private int status = 200;
   private @Nullable ApiException refusal;
+  private @Nullable ApiException failedScript;
   private long total;
   private long written;
   private long created;
+  private long deleted;
+  private long noops;
   private long conflicts;
   private int batches;
   private int writeRetries;
@@ -51,11 +55,16 @@ final class ByQueryTally {
   /** Takes the result of one write. */
   synchronized void add(String index, String id, Rewrites.Result result) {
     ApiException error = result.error();
-    if (error == null) {
+    if (result.done().equals("noop") && request.script() != null) {
+      noops++;
+      return;
+    } else if (error == null) {
       written++;
-      created += result.created() ? 1 : 0;
+      created += result.done().equals("created") ? 1 : 0;
+      deleted += deletes() || result.done().equals("deleted") ? 1 : 0;
       return;
     }
+    failedScript = error instanceof ScriptException ? error : failedScript;
     inDoubt |= error.status() == 500;
     conflicts += error.status() == 409 ? 1 : 0;
     if (error.status() != 409 || !request.proceedsOnConflict()) {
@@ -103,13 +112,13 @@ final class ByQueryTally {
   synchronized ObjectNode progress() {
     ObjectNode counts =
         Json.object()
-            .put("total", Math.max(total, Math.min(request.maxDocs(), written + conflicts)))
-            .put("updated", deletes() ? 0 : written - created)
+            .put("total", Math.max(total, Math.min(request.maxDocs(), written + conflicts + noops)))
+            .put("updated", written - created - deleted)
             .put("created", created)
-            .put("deleted", deletes() ? written : 0)
+            .put("deleted", deleted)
             .put("batches", batches)
             .put("version_conflicts", conflicts)
-            .put("noops", 0);
+            .put("noops", noops);
     counts.putObject("retries").put("bulk", writeRetries).put("search", searchRetries);
     long left = pauseLeftNanos();
     counts
@@ -135,6 +144,8 @@ final class ByQueryTally {
   synchronized RestResponse response() {
     if (refusal != null) {
       throw refusal;
+    } else if (failedScript != null && written == 0 && !inDoubt) {
+      throw failedScript;
     }
     ObjectNode report = report().set("failures", failures);
     if (request.kind() != ByQueryRequest.Kind.REINDEX) {

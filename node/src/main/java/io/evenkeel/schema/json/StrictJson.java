@@ -1,11 +1,13 @@
 package io.evenkeel.schema.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -22,7 +24,10 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.SmallMap;
 import io.evenkeel.runtime.SpelledDecimals;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -200,5 +205,28 @@ public final class StrictJson {
   public static String preview(JsonNode value) {
     String text = value.isValueNode() ? value.asText() : value.toString();
     return text.length() <= 100 ? text : text.substring(0, 100) + "...";
+  }
+
+  /** A listing as it is stored. */
+  public static byte[] bytes(ObjectNode listing) {
+    var bytes = new ByteArrayOutputStream();
+    try (JsonGenerator json = new DecimalsKept(MAPPER.createGenerator(bytes))) {
+      MAPPER.writeTree(json, listing);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Written as a whole number, {@code 1.2345678E7} would map a new field as a long. */
+  private static final class DecimalsKept extends JsonGeneratorDelegate {
+    DecimalsKept(JsonGenerator json) {
+      super(json, false);
+    }
+
+    @Override
+    public void writeNumber(BigDecimal number) throws IOException {
+      super.writeNumber(number.scale() == 0 ? number.setScale(1) : number);
+    }
   }
 }

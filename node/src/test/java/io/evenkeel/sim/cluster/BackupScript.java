@@ -2,6 +2,8 @@ package io.evenkeel.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
 import io.evenkeel.snapshot.Log;
@@ -88,6 +90,28 @@ final class BackupScript extends SnapshotRun {
         "POST",
         REPOSITORY + "/s/_restore?wait_for_completion",
         "{'rename_pattern': '.+', 'rename_replacement': 'copy', 'until': '%s'}".formatted(until));
+  }
+
+  JsonNode ok(Caller caller, String request) {
+    Answer answer = send(0, caller, request).get();
+    assertThat(answer.status()).as("%s: %s", request, answer).isIn(200, 201);
+    return answer.json();
+  }
+
+  /** Takes a method, a URL and a body with single quotes, and gives what waits for the answer. */
+  Supplier<Answer> send(int router, Caller caller, String request) {
+    String[] parts = (request + " ").split(" ", 3);
+    String body = parts[2].substring(0, Math.max(0, parts[2].length() - 1)).replace('\'', '"');
+    var answers = new ArrayList<Answer>();
+    cluster
+        .routers
+        .get(router)
+        .http
+        .send(new Call(parts[0], parts[1], body, caller), () -> false, answers::add);
+    return () -> {
+      assertThat(world.runUntil(() -> !answers.isEmpty(), Duration.ofMinutes(2))).isTrue();
+      return answers.getFirst();
+    };
   }
 
   Answer send(String method, String url, String body) {

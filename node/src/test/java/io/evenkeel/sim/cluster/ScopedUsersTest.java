@@ -9,7 +9,6 @@ import io.evenkeel.http.Json;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Scope;
 import io.evenkeel.http.SimHttp.Answer;
-import io.evenkeel.http.SimHttp.Call;
 import io.evenkeel.http.SimHttp.Endpoint;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -82,6 +81,9 @@ class ScopedUsersTest {
       {'sort': [{'tier': {'unmapped_type': 'keyword'}}, 'bid']}
       {'collapse': {'field': 'city', 'inner_hits': {'name': 'i', 'sort': ['bid']}}, 'sort': ['bid']}
       {'collapse': {'field': 'tier'}}
+      {'sort': {'_script': {'type': 'string', 'script': 'doc.tier.value'}}}
+      {'query': {'script': {'script': '10 / (doc.employer.value.length() - 5) < 0'}}}
+      {'query': {'script_score': {'query': {'match_all': {}}, 'script': 'doc.notes.size()'}}}
       {'aggs': {'t': {'terms': {'field': 'tier'}}, 's': {'sum': {'field': 'pay.secret'}}}}
       {'aggs': {'t': {'terms': {'field': 'city', 'min_doc_count': 0}}}, 'query': {'term': {'city': 'c1'}}}
       {'aggs': {'n': {'nested': {'path': 'shifts'}, 'aggs': {'t': {'terms': {'field': 'shifts.day', 'min_doc_count': 0}}}}}, 'query': {'ids': {'values': ['a1']}}}
@@ -192,6 +194,9 @@ class ScopedUsersTest {
                   "POST /mixed/_doc {'employer': 'acme', 'brand_new': 1}",
                   "POST /mixed/_update/a1 {'doc': {'notes': 'secret1'}}",
                   "POST /mixed/_update/a1 {'doc': {'notes.': null}}",
+                  "POST /mixed/_update/a1 {'script': 'ctx._source.notes = 1'}",
+                  "POST /mixed/_update/a1 {'script': 'ctx._source.employer += 1'}",
+                  "POST /mixed/_update/b1 {'script': 'ctx._source.bid++'}",
                   "POST /mixed/_update/a1 {'doc': {'pay.secret': 1}}",
                   "POST /mixed/_update/a1 {'doc': {'pay': [{'secret': 1}]}}",
                   "POST /mixed/_update/a1 {'doc': {'shifts': []}}",
@@ -432,24 +437,11 @@ class ScopedUsersTest {
   }
 
   private JsonNode ok(Caller caller, String request) {
-    Answer answer = send(0, caller, request).get();
-    assertThat(answer.status()).as("%s: %s", request, answer).isIn(200, 201);
-    return answer.json();
+    return run.ok(caller, request);
   }
 
   private Supplier<Answer> send(int router, Caller caller, String request) {
-    String[] parts = (request + " ").split(" ", 3);
-    String body = parts[2].substring(0, Math.max(0, parts[2].length() - 1)).replace('\'', '"');
-    var answers = new ArrayList<Answer>();
-    run.cluster
-        .routers
-        .get(router)
-        .http
-        .send(new Call(parts[0], parts[1], body, caller), () -> false, answers::add);
-    return () -> {
-      assertThat(run.world.runUntil(() -> !answers.isEmpty(), Duration.ofMinutes(2))).isTrue();
-      return answers.getFirst();
-    };
+    return run.send(router, caller, request);
   }
 
   private static Caller user(@Nullable String filter, List<String> hidden, String... indexes) {

@@ -95,9 +95,11 @@ public final class ClientThreads implements AutoCloseable {
     keepWriting(WRITE_PAUSE, population::touchAnchors);
     keepWriting(rarerAsGuest(WRITE_PAUSE), new Repeater(session)::step);
     var racer = new Racer(session);
+    var clicker = new Clicker(session);
     for (int number = 0; number < RACERS; number++) {
       int router = number % session.routers().count();
       keepWriting(rarerAsGuest(WRITE_PAUSE), random -> racer.step(router, random));
+      keepWriting(rarerAsGuest(WRITE_PAUSE), random -> clicker.step(router, random));
     }
     var pioneer = new Pioneer(session);
     keepWriting(rarerAsGuest(POST_PAUSE), pioneer::postListings);

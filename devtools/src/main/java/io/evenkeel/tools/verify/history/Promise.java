@@ -21,6 +21,7 @@ public enum Promise {
   REINDEXED("They hold through an alias while its index is replaced"),
   NOOP("An update that changes nothing is ordered like any write"),
   ORDERED("Racing writes have one order, and a superseded one was replaced"),
+  INCREMENTS("Each acknowledged increment of a counter counts exactly once"),
   FOUND("No index, alias or server that exists gets a 404"),
   CLEAR_ERRORS("A failure is a 429 or 503, or says that its outcome is unknown"),
   RECOVERS("The cluster recovers by itself"),

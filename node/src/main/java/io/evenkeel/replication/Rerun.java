@@ -1,0 +1,156 @@
+package io.evenkeel.replication;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.script.ScriptText;
+import io.evenkeel.query.script.UpdateScript;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.store.Listing;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a leader run an update's script again, on a listing that was written since its router read
+ * it. So a busy counter has no conflicts. The router has checked its own result against the
+ * mapping, and found its words. The leader's result must differ from that only where neither can
+ * change.
+ *
+ * @param params a JSON object
+ * @param wordless by path, the fields in which it may differ, each with the greatest size that the
+ *     script may give its number
+ */
+public record Rerun(
+    String script, String params, String index, long nowMillis, Map<String, Double> wordless) {
+  public static final int LEVEL = 17;
+
+  /** It runs on the leader's loop, so all of it is small. */
+  private static final int MOST_LISTING_BYTES = 64 << 10;
+
+  private static final int MOST_SCRIPT_CHARS = 2 << 10;
+  private static final int MOST_FIELDS = 64;
+
+  /** What any run counts as, in bytes of listings read. */
+  private static final int LEAST_COST = 2 << 10;
+
+  /** That of an update whose script gave this source, or null if it cannot have one. */
+  public static @Nullable Rerun of(
+      ScriptText text, UpdateScript.Context context, ObjectNode source, Schema schema) {
+    String params = text.params().toString();
+    if (text.source().length() + params.length() > MOST_SCRIPT_CHARS || schema.next() != null) {
+      return null;
+    }
+    var wordless = new TreeMap<String, Double>();
+    findWordless(source, "", schema, wordless);
+    return new Rerun(text.source(), params, context.index(), context.nowMillis(), wordless);
+  }
+
+  private static void findWordless(
+      JsonNode object, String parent, Schema schema, Map<String, Double> found) {
+    object.forEachEntry(
+        (key, value) -> {
+          String path = Mapped.join(parent, key);
+          Mapped.Leaf field = schema.field(path);
+          if (field == null) {
+            findWordless(value, path, schema, found);
+          } else if (field.subFields().isEmpty()
+              && field.copyTo().isEmpty()
+              && found.size() < MOST_FIELDS) {
+            switch (field.type()) {
+              case FieldType.Numeric type -> found.put(path, greatest(type));
+              case FieldType.Date _ -> found.put(path, 0.0);
+              default -> {}
+            }
+          }
+        });
+  }
+
+  /** Every number of a smaller size fits the type. */
+  private static double greatest(FieldType.Numeric type) {
+    return switch (type.kind()) {
+      case BYTE -> Byte.MAX_VALUE;
+      case SHORT -> Short.MAX_VALUE;
+      case INTEGER -> Integer.MAX_VALUE;
+      case LONG -> Long.MAX_VALUE / 2.0;
+      case FLOAT, DOUBLE -> type.precision() == null ? Float.MAX_VALUE / 2 : 60_000;
+    };
+  }
+
+  public long bytes() {
+    return script.length() + params.length() + 32L * wordless.size();
+  }
+
+  /** About the work of {@link #on}, in bytes of listings read. */
+  public static long cost(WriteOp op) {
+    return op.rerun() == null ? 0 : Math.max(LEAST_COST, 2 * op.bytes());
+  }
+
+  /**
+   * The write as its router would have made it from the stored listing. If it has no rerun, needs
+   * none, or would come out otherwise than was checked, it is returned as it is.
+   */
+  public static WriteOp on(@Nullable Listing stored, WriteOp op) {
+    Rerun rerun = op.rerun();
+    byte[] before = stored == null ? null : stored.source();
+    byte[] checked = op.source();
+    if (rerun == null
+        || stored == null
+        || before == null
+        || checked == null
+        || Math.max(before.length, checked.length)
+            > Math.min(MOST_LISTING_BYTES, 2 * checked.length + LEAST_COST)
+        || Versions.allow(op, stored)) {
+      return op;
+    }
+    try {
+      var script = new UpdateScript(new ScriptText(rerun.script, StrictJson.stored(rerun.params)));
+      var context =
+          new UpdateScript.Context(rerun.index, op.id(), stored.version(), rerun.nowMillis);
+      ObjectNode old = parse(before);
+      UpdateScript.Edit edit = script.run(old.deepCopy(), context, 2 * MOST_LISTING_BYTES);
+      Fields declared = op.fields();
+      if (!edit.op().equals("index")
+          || declared == null
+          || !declared.includes(Fields.touched(edit.touched(), declared.family()))) {
+        return op;
+      }
+      byte[] after = StrictJson.bytes(edit.source());
+      return rerun.fits(parse(after), parse(checked), old, "") ? op.rebased(stored, after) : op;
+    } catch (ApiException _) {
+      return op; // After the conflict, its router meets the same error, and reports it.
+    }
+  }
+
+  private static ObjectNode parse(byte[] source) {
+    return StrictJson.object(source, "json_parse_exception");
+  }
+
+  private boolean fits(JsonNode value, JsonNode checked, JsonNode old, String path) {
+    if (value.isObject() && checked.isObject()) {
+      return value.size() == checked.size()
+          && value
+              .propertyStream()
+              .allMatch(
+                  field -> {
+                    String key = field.getKey();
+                    return fits(
+                        field.getValue(), checked.path(key), old.path(key), Mapped.join(path, key));
+                  });
+    }
+    Double greatest = wordless.get(path);
+    if (greatest == null || checked.isMissingNode()) {
+      // Decimals that are equal but spelled apart are different keywords.
+      return value.equals(checked) && value.toString().equals(checked.toString());
+    }
+    return value.equals(checked)
+        || value.equals(old)
+        || (value.isNumber()
+            && checked.isNumber()
+            && value.isIntegralNumber() == checked.isIntegralNumber()
+            && Math.abs(value.doubleValue()) < greatest);
+  }
+}

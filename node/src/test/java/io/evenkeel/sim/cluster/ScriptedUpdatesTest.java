@@ -1,0 +1,180 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Caller;
+import io.evenkeel.http.SimHttp.Answer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scripts through two routers at once, on a simulated cluster. */
+class ScriptedUpdatesTest {
+  private static final String CLICK = "POST /ads/_update/1 {'script': 'ctx._source.n += 1'}";
+
+  private BackupScript run;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void eachAcknowledgedIncrementCountsOnceThroughAFailover(int victim) {
+    play(
+        () -> {
+          var random = new Random(victim);
+          var clicks = new ArrayList<Supplier<Answer>>();
+          for (int i = 0; i < 200; i++) {
+            clicks.add(
+                send(
+                    random.nextInt(2),
+                    i % 9 == 0 ? CLICK.replace("/1", "/1?_source=true") : CLICK));
+            run.world.runFor(Duration.ofNanos(random.nextInt(4_000_000)));
+            if (i == 100) {
+              run.cluster.servers.get(victim).kill();
+            }
+          }
+          List<Answer> answers = clicks.stream().map(Supplier::get).toList();
+          run.cluster.servers.get(victim).startIfDown();
+          List<Answer> acknowledged =
+              answers.stream().filter(each -> each.status() == 200).toList();
+          long unknown = answers.stream().filter(each -> each.status() == 500).count();
+          JsonNode stored = ok("GET /ads/_doc/1");
+
+          assertThat(answers).extracting(Answer::status).isSubsetOf(200, 429, 500, 503);
+          assertThat(acknowledged).hasSizeGreaterThan(90);
+          assertThat(acknowledged)
+              .extracting(each -> each.json().path("_version").asLong())
+              .doesNotHaveDuplicates();
+          assertThat(stored.at("/_source/n").asLong())
+              .isBetween((long) acknowledged.size(), acknowledged.size() + unknown)
+              .isEqualTo(stored.path("_version").asLong() - 1);
+        });
+  }
+
+  @Test
+  void aBusyCounterTakesNoTurnForEachConflict() {
+    play(
+        () -> {
+          long start = run.world.nowNanos();
+          ok(CLICK);
+          long alone = run.world.nowNanos() - start;
+          start = run.world.nowNanos();
+          assertThat(atOnce(100, CLICK)).containsOnly(200);
+
+          assertThat(run.world.nowNanos() - start).as("simulated time").isLessThan(20 * alone);
+          assertThat(ok("GET /ads/_source/1").path("n").asInt()).isEqualTo(101);
+        });
+  }
+
+  @Test
+  void aLeaderRunsNoScriptPastItsGuardOrItsFieldsType() {
+    play(
+        () -> {
+          atOnce(
+              30,
+              "POST /ads/_update/1 {'script': 'if (ctx._source.n < 7) { ctx._source.n++ } else { ctx.op = null }'}");
+          List<Integer> statuses =
+              atOnce(30, "POST /ads/_update/1 {'script': 'ctx._source.small += 10'}");
+          List<Integer> words =
+              atOnce(10, "POST /ads/_update/1?refresh=true {'script': 'ctx._source.code += 1'}");
+
+          assertThat(statuses).filteredOn(status -> status == 200).hasSize(12);
+          assertThat(words).containsOnly(200);
+          assertThat(ok("GET /ads/_source/1").toString())
+              .isEqualTo("{\"n\":7,\"small\":120,\"code\":10}");
+          assertThat(ok("GET /ads/_count?q=code:10").path("count").asInt()).isOne();
+        });
+  }
+
+  @Test
+  void aBulkKeepsItsOrderAroundIncrements() {
+    play(
+        () -> {
+          String add = "{'update': {'_id': '1'}}\n{'script': 'ctx._source.n++'}\n".repeat(40);
+          String times = "{'update': {'_id': '1'}}\n{'script': 'ctx._source.n *= 10'}\n";
+
+          assertThat(ok("POST /ads/_bulk " + add + times + add).path("errors").asBoolean())
+              .isFalse();
+          assertThat(ok("GET /ads/_source/1").path("n").asInt()).isEqualTo(440);
+        });
+  }
+
+  @Test
+  void aScriptMayDeleteOrSkipOrEditAnUpsert() {
+    play(
+        () -> {
+          String upsert =
+              "POST /ads/_update/2 {'scripted_upsert': true, 'upsert': {'n': 1}, 'script': {'source': '%s', 'params': {'op': '%s'}}}";
+
+          assertThat(result(upsert.formatted("ctx.op = params.op", "none"))).isEqualTo("noop");
+          assertThat(result(upsert.formatted("ctx._source.n += 4", ""))).isEqualTo("created");
+          assertThat(ok("GET /ads/_source/2").path("n").asInt()).isEqualTo(5);
+          assertThat(result(upsert.formatted("ctx.op = params.op", "delete"))).isEqualTo("deleted");
+          assertThat(send(0, upsert.formatted("ctx._source.a = ctx._source", "")).get().status())
+              .isEqualTo(400);
+          assertThat(send(0, "GET /ads/_doc/2").get().status()).isEqualTo(404);
+        });
+  }
+
+  @Test
+  void anUpdateByQueryRunsItsScriptOnceOnEachMatch() {
+    play(
+        () -> {
+          IntStream.range(2, 10).forEach(n -> ok("PUT /ads/_doc/%d {'n': %1$d}".formatted(n)));
+          String query =
+              "POST /ads/_update_by_query?refresh=true&scroll_size=%d {'script': {'source': '%s', 'params': {'ops': ['noop', 'delete', 'index']}}}";
+
+          assertThat(
+                  send(0, query.formatted(99, "ctx._source.n = 9 / (ctx._source.n - 5)"))
+                      .get()
+                      .status())
+              .isEqualTo(400);
+          JsonNode done =
+              ok(
+                  query.formatted(
+                      2, "ctx.op = params.ops[ctx._source.n % 3]; ctx._source.n += 100"));
+
+          assertThat(List.of("noops", "deleted", "updated"))
+              .extracting(key -> done.path(key).asInt())
+              .containsExactly(4, 2, 3);
+          assertThat(ok("GET /ads/_search?sort=n").findValuesAsText("n"))
+              .containsExactly("0", "3", "6", "9", "102", "105", "108");
+        });
+  }
+
+  private String result(String request) {
+    return ok(request).path("result").asText();
+  }
+
+  private List<Integer> atOnce(int count, String request) {
+    return IntStream.range(0, count).mapToObj(i -> send(i % 2, request)).toList().stream()
+        .map(answer -> answer.get().status())
+        .toList();
+  }
+
+  private void play(Runnable events) {
+    new BackupScript(
+            _ -> new SimCluster.Shape(3, 3, 1, 3, 3, 2),
+            started -> {
+              run = started;
+              ok(
+                  "PUT /ads {'mappings': {'properties': {'n': {'type': 'long'}, 'small': {'type': 'byte'}, 'code': {'type': 'keyword'}}}}");
+              ok("PUT /ads/_doc/1 {'n': 0, 'small': 0, 'code': 0}");
+              events.run();
+            })
+        .run();
+  }
+
+  private JsonNode ok(String request) {
+    return run.ok(Caller.LOCAL, request);
+  }
+
+  private Supplier<Answer> send(int router, String request) {
+    return run.send(router, Caller.LOCAL, request);
+  }
+}
