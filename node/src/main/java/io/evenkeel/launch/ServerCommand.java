@@ -3,6 +3,7 @@ package io.evenkeel.launch;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.index.kernel.JavaProbe;
+import io.evenkeel.runtime.HeapTrim;
 import io.evenkeel.server.Server;
 import java.io.IOException;
 import java.util.logging.Level;
@@ -27,6 +28,7 @@ final class ServerCommand extends NodeCommand {
   AutoCloseable start(ClusterConfig cluster) throws IOException {
     JavaProbe.check();
     VECTOR_LOG.setLevel(Level.SEVERE);
+    HeapTrim.start();
     NodeConfig node = node(address.get(), location.machine(), location.zone());
     metrics.serve(node, settings());
     Server server = Server.start(cluster, node);

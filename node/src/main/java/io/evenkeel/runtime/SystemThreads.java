@@ -10,7 +10,7 @@ import java.util.function.DoubleSupplier;
 /** The threads of a real node. Thread-safe. */
 public final class SystemThreads implements Threads {
   /** The node's part of the machine. */
-  static final int CORES =
+  public static final int CORES =
       Math.max(1, Integer.getInteger("evenkeel.cores", Runtime.getRuntime().availableProcessors()));
 
   private static final Duration LONGEST_IDLE = Duration.ofSeconds(5);

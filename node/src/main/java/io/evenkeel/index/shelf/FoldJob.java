@@ -11,6 +11,7 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.runtime.Background;
 import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.runtime.Platform;
+import io.evenkeel.runtime.SystemThreads;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,6 +46,12 @@ final class FoldJob {
           (int)
               ((FoldPolicy.MOST_HEAP_BYTES + 2 * LEAST_HEAP_BYTES)
                   * Math.min(8, 1 + (Runtime.getRuntime().maxMemory() >> 30))));
+
+  /** A fold of up to this many listings may run beside a large one. */
+  static final int MOST_IN_SMALL_FOLD = 40_000;
+
+  /** Each takes the memory of its new base, so they take turns unless there are cores to spare. */
+  private static final Semaphore LARGE_FOLDS = new Semaphore(Math.ceilDiv(SystemThreads.CORES, 3));
 
   private static final Counter LISTINGS =
       Counter.builder()
@@ -95,15 +102,26 @@ final class FoldJob {
   private Fold write(Path file, Layout layout) throws IOException, InterruptedException {
     long needed = sources.stream().mapToLong(FoldPolicy::heapToFold).sum();
     int bytes = (int) Math.clamp(needed, LEAST_HEAP_BYTES, FoldPolicy.MOST_HEAP_BYTES);
-    while (!HEAP_BYTES.tryAcquire(bytes, 100, TimeUnit.MILLISECONDS)) {
-      cancellation.check();
-    }
-    HeapShare.FOLDS.add(bytes);
+    int large =
+        sources.stream().mapToInt(LiveSegment::liveCount).sum() > MOST_IN_SMALL_FOLD ? 1 : 0;
+    acquire(LARGE_FOLDS, large);
     try {
-      return Fold.write(sources, layout, file, cancellation);
+      acquire(HEAP_BYTES, bytes);
+      HeapShare.FOLDS.add(bytes);
+      try {
+        return Fold.write(sources, layout, file, cancellation);
+      } finally {
+        HeapShare.FOLDS.add(-bytes);
+        HEAP_BYTES.release(bytes);
+      }
     } finally {
-      HeapShare.FOLDS.add(-bytes);
-      HEAP_BYTES.release(bytes);
+      LARGE_FOLDS.release(large);
+    }
+  }
+
+  private void acquire(Semaphore room, int permits) throws InterruptedException {
+    while (!room.tryAcquire(permits, 100, TimeUnit.MILLISECONDS)) {
+      cancellation.check();
     }
   }
 

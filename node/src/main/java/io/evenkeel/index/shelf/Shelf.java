@@ -41,9 +41,6 @@ public final class Shelf implements AutoCloseable {
   /** A delta is open for this long at least, unless it is full. */
   private static final long LEAST_DELTA_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A delta is only ever in a fold of up to this size, which may run beside a large one. */
-  private static final int MOST_IN_SMALL_FOLD = 40_000;
-
   /** With this many sealed deltas, the next waits. */
   private static final int MOST_SEALED = 2;
 
@@ -377,7 +374,8 @@ public final class Shelf implements AutoCloseable {
         || (urgent && folds.stream().noneMatch(FoldJob::isUrgent))) {
       lacksMemory &= maintainedNanos - refoldNanos < 0;
       double ratio = policy.ratio(rate.pace());
-      int most = folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SMALL_FOLD;
+      int most =
+          folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : FoldJob.MOST_IN_SMALL_FOLD;
       List<LiveSegment> first = deltas.stream().limit(MOST_SEALED).toList();
       List<LiveSegment> chosen =
           isLoading()
