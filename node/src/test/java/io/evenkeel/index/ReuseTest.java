@@ -49,7 +49,7 @@ class ReuseTest {
       }
     }
 
-    assertThat(reuse.uses()).isGreaterThan(1_500);
+    assertThat(reuse.uses()).isGreaterThan(1_000);
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -67,12 +67,12 @@ class ReuseTest {
   /** A fingerprint leaves out a range's field. */
   @Test
   void queriesWithOneFingerprintAreKeptApart() {
-    List<ShownSegment> view = shown(base(new Random(1), 0, 500));
+    List<ShownSegment> view = shown(base(new Random(1), 0, 17_000));
     Plan pay = Plan.of(new Node.NumberRange("pay", 0, 500), 3);
     Plan sizes = Plan.of(new Node.NumberRange("sizes", 0, 500), 3);
     var reuse = new Reuse(1 << 20, NONE_IS_CHEAP);
 
-    for (Plan plan : List.of(pay, pay, pay, sizes, sizes, sizes, pay)) {
+    for (Plan plan : List.of(pay, pay, pay, pay, sizes, sizes, sizes, pay)) {
       assertThat(Kernel.search(view, plan, reuse)).isEqualTo(Kernel.search(view, plan));
     }
 
@@ -82,7 +82,7 @@ class ReuseTest {
 
   @Test
   void keepsNothingForAQueryThatComesOnce() {
-    List<ShownSegment> view = shown(base(new Random(1), 0, 500));
+    List<ShownSegment> view = shown(base(new Random(1), 0, 17_000));
     var reuse = new Reuse(1 << 20, NONE_IS_CHEAP);
 
     for (int most = 0; most < 100; most++) {

@@ -49,10 +49,10 @@ public final class Kernel {
       List<ShownSegment> segments, Plan plan, @Nullable Reuse reuse, AnswerWriter out) {
     Kernel kernel = OWN.get();
     try {
-      Recall recall = reuse == null || !plan.after().isEmpty() ? null : new Recall(reuse, plan);
+      Recall recall = reuse == null ? null : Recall.of(reuse, plan, segments);
       kernel.run(segments, plan, recall, out);
       if (recall != null) {
-        recall.end(segments.size());
+        recall.end();
       }
     } finally {
       kernel.scratch.clear();

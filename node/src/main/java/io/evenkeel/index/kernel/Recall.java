@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <em>lead</em>: the words that it narrows by filters, which many more searches share.
  */
 final class Recall {
-  /** A query is kept when it comes again after costing so much more than cheap searches do. */
-  private static final int KEEPING_MICROS = 64;
+  /** About what a use saves. */
+  private static final int USE_MICROS = 48;
 
   /** Keeping a query may double one search's time, which must not take it past its limit. */
   private static final int LONGEST_MICROS = 200_000;
@@ -32,6 +32,9 @@ final class Recall {
   /** The first so many are kept at least, where filters may leave only a part of them. */
   private static final int WIDE_DEPTH = 48;
 
+  /** A smaller segment is searched about as quickly as its matches are found again. */
+  private static final int LEAST_SLOTS = 4 * Slots.RUN;
+
   private static final int MOST_HITS = 128;
 
   /** A query's matches. The search's are those of them that pass {@code rest}, if there is one. */
@@ -39,6 +42,7 @@ final class Recall {
 
   private final Reuse reuse;
   private final Plan plan;
+  private final int bases;
   private final Choice whole;
   private final @Nullable Choice lead;
   private final long startNanos = Platform.nanoTime();
@@ -64,11 +68,11 @@ final class Recall {
       byte[] key = bytes == null ? PlanCodec.encode(query) : bytes;
       bytes = key;
       Segment base = shown.segment();
-      KnownMatches known = reuse.find(base, fingerprint, key);
+      KnownMatches known = reuse.find(new Reuse.Key(base, fingerprint, key));
       used |= known != null;
       boolean wanted =
           known == null
-              ? credit >= KEEPING_MICROS && key.length <= LONGEST_QUERY_BYTES
+              ? credit >= reuse.priceMicros() && key.length <= LONGEST_QUERY_BYTES
               : lacksOrder(known);
       // A view that shows little of a base, as a cover's does, would gain little.
       return wanted && shown.slots().count() >= base.size() / 4 * 3
@@ -90,7 +94,7 @@ final class Recall {
       clause.match(all, all);
       kept |= before == null;
       KnownMatches known =
-          before == null ? reuse.keep(base, fingerprint, key, new PackedSlots(all)) : before;
+          before == null ? reuse.keep(new Reuse.Key(base, fingerprint, key), new PackedSlots(all)) : before;
       if (lacksOrder(known)) {
         int depth = Math.max(leastDepth(), all.isWide() ? WIDE_DEPTH : 0);
         known.add(plan, Ranking.first(plan.withTopN(depth), shown, clause, all, scratch));
@@ -104,14 +108,29 @@ final class Recall {
       if (kept || (micros > LONGEST_MICROS && credit > 0)) {
         reuse.repeats.set(fingerprint, 1);
       } else if (used) {
-        reuse.repeats.add(fingerprint, KEEPING_MICROS);
+        reuse.repeats.add(fingerprint, USE_MICROS);
       } else if (fingerprint != Fingerprints.NONE && micros > 0 && micros <= LONGEST_MICROS) {
-        reuse.repeats.add(fingerprint, micros);
+        // However dear, a query has shown that it recurs only once it has come twice.
+        reuse.repeats.add(fingerprint, Math.min(micros, reuse.priceMicros() / 2 + 1));
       }
     }
   }
 
-  Recall(Reuse reuse, Plan plan) {
+  /** Null if nothing of the search could be kept. */
+  static @Nullable Recall of(Reuse reuse, Plan plan, List<ShownSegment> segments) {
+    int bases = 0;
+    for (int i = 0; i < segments.size(); i++) {
+      bases += isWorthKnowing(segments.get(i).segment()) ? 1 : 0;
+    }
+    return bases == 0 || !plan.after().isEmpty() ? null : new Recall(reuse, plan, bases);
+  }
+
+  private static boolean isWorthKnowing(Segment segment) {
+    return segment.size() >= LEAST_SLOTS && !segment.isGrowing();
+  }
+
+  private Recall(Reuse reuse, Plan plan, int bases) {
+    this.bases = bases;
     this.reuse = reuse;
     this.plan = plan;
     whole = new Choice(plan.query());
@@ -144,7 +163,7 @@ final class Recall {
 
   /** What is known of the search in a segment, which it may work out now. */
   @Nullable Found find(ShownSegment shown, Compiler compiler, Scratch scratch) {
-    if ((whole.credit == 0 && (lead == null || lead.credit == 0)) || shown.segment().isGrowing()) {
+    if ((whole.credit == 0 && (lead == null || lead.credit == 0)) || !isWorthKnowing(shown.segment())) {
       return null;
     }
     KnownMatches known = whole.find(shown, compiler, scratch);
@@ -168,9 +187,9 @@ final class Recall {
             .allMatch(key -> key instanceof SortKey.Score || key instanceof SortKey.Numeric);
   }
 
-  /** Credits the query with the time that the search has taken over so many segments. */
-  void end(int segments) {
-    long each = (Platform.nanoTime() - startNanos) / 1000 / Math.max(1, segments - 1);
+  /** Credits the query with the time that the search has taken for each base. */
+  void end() {
+    long each = (Platform.nanoTime() - startNanos) / 1000 / bases;
     int micros = (int) Math.min(Integer.MAX_VALUE, each - reuse.cheapMicros);
     whole.note(micros);
     if (lead != null && !whole.used && !whole.kept) {

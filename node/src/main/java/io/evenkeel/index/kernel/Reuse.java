@@ -1,17 +1,21 @@
 package io.evenkeel.index.kernel;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.evenkeel.index.segment.PackedSlots;
 import io.evenkeel.index.segment.Segment;
+import java.lang.ref.SoftReference;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the {@link KnownMatches} of dear queries that come again, within a number of bytes. Those
- * of a base that is gone are never asked for, and so give way to others. The collector may take any
- * back, so they need no share of the heap's budget. Thread-safe.
+ * Keeps the {@link KnownMatches} of dear queries that come again, within a number of bytes. The
+ * collector may take them all back, so they need no share of the heap's budget. Thread-safe.
+ *
+ * <p>Entries wait in a ring, and one that has not been used for a round leaves. A policy that goes
+ * by frequency, as Caffeine's does, would hold on to those of a base that a fold has replaced.
  */
 public final class Reuse {
   private static final int CHEAP_MICROS = 6;
@@ -20,9 +24,22 @@ public final class Reuse {
   public static final Reuse OF_PROCESS =
       new Reuse(Runtime.getRuntime().maxMemory() / 16, CHEAP_MICROS);
 
+  private static final int LEAST_PRICE_MICROS = 32;
+  private static final int MOST_PRICE_MICROS = 800;
+
+  /** The price settles where so many entries are used for each that never is. */
+  private static final int USED_PER_UNUSED = 3;
+
+  /** An entry that is used often stays for so many rounds without. */
+  private static final int MOST_LIVES = 3;
+
   /** A query as it is sent, in one base. Two are equal only if all their bytes are. */
   @SuppressWarnings("ArrayRecordComponent") // Never changed, and compared by content.
-  private record Key(long base, long fingerprint, byte[] query) {
+  record Key(long base, long fingerprint, byte[] query) {
+    Key(Segment base, long fingerprint, byte[] query) {
+      this(base.serial(), fingerprint, query);
+    }
+
     @Override
     public boolean equals(Object other) {
       return other instanceof Key key
@@ -39,8 +56,12 @@ public final class Reuse {
 
   final Repeats repeats = new Repeats();
   final int cheapMicros;
-  private final Cache<Key, KnownMatches> known;
+  private final long mostBytes;
   private final LongAdder uses = new LongAdder();
+  private volatile SoftReference<Ring> held = new SoftReference<>(new Ring());
+
+  /** Threads race to change it, which only makes it settle more slowly. */
+  private int priceMicros = LEAST_PRICE_MICROS;
 
   /**
    * One that is empty.
@@ -48,30 +69,45 @@ public final class Reuse {
    * @param cheapMicros a search of a base that takes no longer earns its query no credit
    */
   public Reuse(long mostBytes, int cheapMicros) {
+    this.mostBytes = mostBytes;
     this.cheapMicros = cheapMicros;
-    known =
-        Caffeine.newBuilder()
-            .maximumWeight(mostBytes)
-            .<Key, KnownMatches>weigher((key, matches) -> key.query.length + matches.bytes())
-            .softValues()
-            .executor(Runnable::run)
-            .build();
   }
 
-  @Nullable KnownMatches find(Segment base, long fingerprint, byte[] query) {
-    KnownMatches found = known.getIfPresent(new Key(base.serial(), fingerprint, query));
-    if (found != null) {
-      uses.increment();
+  private Ring ring() {
+    Ring ring = held.get();
+    if (ring == null) {
+      ring = new Ring();
+      held = new SoftReference<>(ring);
     }
-    return found;
+    return ring;
   }
 
-  KnownMatches keep(Segment base, long fingerprint, byte[] query, PackedSlots slots) {
-    var key = new Key(base.serial(), fingerprint, query);
-    // The cache weighs an entry again whenever it is computed.
-    var made = new KnownMatches(slots, () -> known.asMap().computeIfPresent(key, (_, it) -> it));
-    known.put(key, made);
-    return made;
+  /** The {@linkplain Repeats credit} from which a query is worth keeping. */
+  int priceMicros() {
+    return priceMicros;
+  }
+
+  private void changePrice(int micros) {
+    priceMicros = Math.clamp((long) priceMicros + micros, LEAST_PRICE_MICROS, MOST_PRICE_MICROS);
+  }
+
+  @Nullable KnownMatches find(Key key) {
+    Entry entry = ring().byKey.get(key);
+    if (entry == null) {
+      return null;
+    }
+    uses.increment();
+    if (entry.lives < MOST_LIVES) {
+      entry.lives++;
+      changePrice(entry.used ? 0 : -1);
+      entry.used = true;
+    }
+    return entry.matches;
+  }
+
+  KnownMatches keep(Key key, PackedSlots slots) {
+    Ring ring = ring();
+    return ring.add(new Entry(ring, key, slots)).matches;
   }
 
   /** How often a base's matches were found here. */
@@ -81,9 +117,69 @@ public final class Reuse {
 
   /** About how much of the heap it takes. */
   public long bytes() {
-    known.cleanUp();
-    return known.asMap().entrySet().stream()
-        .mapToLong(entry -> entry.getKey().query.length + entry.getValue().bytes())
-        .sum();
+    return ring().byKey.values().stream().mapToLong(Entry::bytes).sum();
+  }
+
+  private static final class Entry {
+    final Key key;
+    final KnownMatches matches;
+
+    // Threads race for these harmlessly.
+    int lives;
+    boolean used;
+
+    /** What its ring has counted for it, which is nothing once it has left. */
+    int countedBytes;
+
+    Entry(Ring ring, Key key, PackedSlots slots) {
+      this.key = key;
+      matches = new KnownMatches(slots, () -> ring.weighAgain(this));
+    }
+
+    int bytes() {
+      return key.query.length + matches.bytes();
+    }
+  }
+
+  private final class Ring {
+    final Map<Key, Entry> byKey = new ConcurrentHashMap<>();
+    private final ArrayDeque<Entry> waiting = new ArrayDeque<>();
+    private long bytes;
+
+    /** Returns the entry for its key, which may be another thread's. */
+    synchronized Entry add(Entry entry) {
+      Entry earlier = byKey.putIfAbsent(entry.key, entry);
+      if (earlier != null) {
+        return earlier;
+      }
+      waiting.add(entry);
+      weigh(entry);
+      return entry;
+    }
+
+    synchronized void weighAgain(Entry entry) {
+      if (entry.countedBytes > 0) {
+        weigh(entry);
+      }
+    }
+
+    private void weigh(Entry entry) {
+      int now = entry.bytes();
+      bytes += now - entry.countedBytes;
+      entry.countedBytes = now;
+      // Other threads may give lives as quickly as this one takes them.
+      for (int spared = MOST_LIVES * waiting.size(); bytes > mostBytes; spared--) {
+        Entry oldest = waiting.remove();
+        if (oldest.lives > 0 && spared > 0) {
+          oldest.lives--;
+          waiting.add(oldest);
+        } else {
+          byKey.remove(oldest.key);
+          bytes -= oldest.countedBytes;
+          oldest.countedBytes = 0;
+          changePrice(oldest.used ? 0 : USED_PER_UNUSED);
+        }
+      }
+    }
   }
 }

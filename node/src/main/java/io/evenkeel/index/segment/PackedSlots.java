@@ -1,39 +1,53 @@
 package io.evenkeel.index.segment;
 
-import java.util.Arrays;
-
 /** A set of slots in little room, to be kept. It never changes. */
 public final class PackedSlots {
-  /** A run with more words in use is kept whole, since copying it is quicker than spreading it. */
-  private static final int MOST_SPREAD = 40;
+  /** A run with more slots is kept as words, since copying those is quicker than spreading it. */
+  private static final int MOST_LISTED = 96;
 
   private final long runs;
+  private final long listedRuns;
 
-  /** For each run in use, its summary and then its words. */
-  private final long[] packed;
+  /** For each run in use, its summary, and then its words unless it is listed. */
+  private final long[] words;
+
+  /** For each run that is listed, how many slots it has, and then their places in it. */
+  private final char[] lists;
 
   private final int count;
 
   public PackedSlots(Slots set) {
     runs = set.runs;
     count = set.count();
-    int length = 0;
+    long listed = 0;
+    int listsLength = 0;
     for (long left = runs; left != 0; left &= left - 1) {
-      length += 1 + Long.bitCount(keptWords(set.summaries[Slots.lowest(left)]));
-    }
-    packed = new long[length];
-    int at = 0;
-    for (long left = runs; left != 0; left &= left - 1) {
-      int run = Slots.lowest(left);
-      packed[at++] = set.summaries[run];
-      for (long words = keptWords(set.summaries[run]); words != 0; words &= words - 1) {
-        packed[at++] = set.words[(run << 6) + Slots.lowest(words)];
+      int slots = SlotVectors.count(set.words, Long.lowestOneBit(left));
+      if (slots <= MOST_LISTED) {
+        listed |= Long.lowestOneBit(left);
+        listsLength += 1 + slots;
       }
     }
-  }
-
-  private static long keptWords(long summary) {
-    return Long.bitCount(summary) > MOST_SPREAD ? -1 : summary;
+    listedRuns = listed;
+    words = new long[Long.bitCount(runs) + Slots.WORDS * Long.bitCount(runs & ~listed)];
+    lists = new char[listsLength];
+    int[] slots = new int[MOST_LISTED + Slots.LIST_SPARE];
+    int inWords = 0;
+    int inLists = 0;
+    for (long left = runs; left != 0; left &= left - 1) {
+      int run = Slots.lowest(left);
+      words[inWords++] = set.summaries[run];
+      if ((listed >>> run & 1) == 0) {
+        System.arraycopy(set.words, run << 6, words, inWords, Slots.WORDS);
+        inWords += Slots.WORDS;
+      } else {
+        int length = set.list(run, slots, 0);
+        lists[inLists++] = (char) length;
+        for (int i = 0; i < length; i++) {
+          lists[inLists++] = (char) (slots[i] & (Slots.RUN - 1));
+        }
+      }
+    }
   }
 
   public int count() {
@@ -41,23 +55,23 @@ public final class PackedSlots {
   }
 
   public int bytes() {
-    return Long.BYTES * packed.length;
+    return Long.BYTES * words.length + Character.BYTES * lists.length;
   }
 
   public void copyTo(Slots out) {
-    long[] words = out.words;
-    int at = 0;
+    long[] into = out.words;
+    SlotVectors.zero(into, listedRuns);
+    int inWords = 0;
+    int inLists = 0;
     for (long left = runs; left != 0; left &= left - 1) {
       int run = Slots.lowest(left);
-      long summary = packed[at++];
-      out.summaries[run] = summary;
-      if (keptWords(summary) == -1) {
-        System.arraycopy(packed, at, words, run << 6, Slots.WORDS);
-        at += Slots.WORDS;
+      out.summaries[run] = words[inWords++];
+      if ((listedRuns >>> run & 1) == 0) {
+        System.arraycopy(words, inWords, into, run << 6, Slots.WORDS);
+        inWords += Slots.WORDS;
       } else {
-        Arrays.fill(words, run << 6, (run + 1) << 6, 0);
-        for (; summary != 0; summary &= summary - 1) {
-          words[(run << 6) + Slots.lowest(summary)] = packed[at++];
+        for (int end = lists[inLists++] + inLists; inLists < end; inLists++) {
+          into[(run << 6) + Slots.wordOf(lists[inLists])] |= 1L << lists[inLists];
         }
       }
     }
