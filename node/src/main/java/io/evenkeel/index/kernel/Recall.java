@@ -94,7 +94,9 @@ final class Recall {
       clause.match(all, all);
       kept |= before == null;
       KnownMatches known =
-          before == null ? reuse.keep(new Reuse.Key(base, fingerprint, key), new PackedSlots(all)) : before;
+          before == null
+              ? reuse.keep(new Reuse.Key(base, fingerprint, key), new PackedSlots(all))
+              : before;
       if (lacksOrder(known)) {
         int depth = Math.max(leastDepth(), all.isWide() ? WIDE_DEPTH : 0);
         known.add(plan, Ranking.first(plan.withTopN(depth), shown, clause, all, scratch));
@@ -163,7 +165,8 @@ final class Recall {
 
   /** What is known of the search in a segment, which it may work out now. */
   @Nullable Found find(ShownSegment shown, Compiler compiler, Scratch scratch) {
-    if ((whole.credit == 0 && (lead == null || lead.credit == 0)) || !isWorthKnowing(shown.segment())) {
+    if ((whole.credit == 0 && (lead == null || lead.credit == 0))
+        || !isWorthKnowing(shown.segment())) {
       return null;
     }
     KnownMatches known = whole.find(shown, compiler, scratch);

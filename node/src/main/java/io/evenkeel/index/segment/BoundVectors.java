@@ -50,7 +50,8 @@ public final class BoundVectors {
     for (long left = runs; left != 0; left &= left - 1) {
       int first = Slots.lowest(left) << 6;
       for (int i = 0; i < WORDS; i += LANES) {
-        IntVector.fromMemorySegment(INTS, MEMORY, peaks + 4L * (first + i), nativeOrder())
+        IntVector.fromMemorySegment(
+                INTS, MEMORY, Memory.checked(peaks + 4L * (first + i), 4 * LANES), nativeOrder())
             .and(0xFF)
             .mul(weight)
             .add(IntVector.fromArray(INTS, bounds, first + i))

@@ -236,7 +236,10 @@ public final class ColumnVectors {
         long some = (slots >>> i) & ((1L << INTS.length()) - 1);
         var values =
             ShortVector.fromMemorySegment(
-                HALVES, MEMORY, column + 2L * ((word << 6) + i), nativeOrder());
+                HALVES,
+                MEMORY,
+                Memory.checked(column + 2L * ((word << 6) + i), HALVES.vectorByteSize()),
+                nativeOrder());
         ((IntVector) values.convertShape(ZERO_EXTEND_S2I, INTS, 0))
             .compress(VectorMask.fromLong(INTS, some))
             .intoArray(out, end);

@@ -44,7 +44,8 @@ public final class Memory {
     }
   }
 
-  private static long checked(long address, int bytes) {
+  /** Returns the address. Every access of that many bytes goes through here, a vector's too. */
+  static long checked(long address, int bytes) {
     return Extents.CHECKED ? Extents.checked(address, bytes) : address;
   }
 

@@ -71,7 +71,7 @@ public final class Quantized {
   }
 
   public static double lengthAt(long quantized) {
-    return MEMORY.get(ValueLayout.JAVA_DOUBLE_UNALIGNED, quantized);
+    return MEMORY.get(ValueLayout.JAVA_DOUBLE_UNALIGNED, Memory.checked(quantized, HEADER));
   }
 
   /**

@@ -32,10 +32,10 @@ final class QuantizedVectors {
    * whose indexes are {@code apart}. Four streams keep the memory busy, where one does not.
    */
   static void products(float[] floats, long[] addresses, int first, int apart, float[] out) {
-    long at0 = addresses[first] + Quantized.HEADER;
-    long at1 = addresses[first + apart] + Quantized.HEADER;
-    long at2 = addresses[first + 2 * apart] + Quantized.HEADER;
-    long at3 = addresses[first + 3 * apart] + Quantized.HEADER;
+    long at0 = Memory.checked(addresses[first] + Quantized.HEADER, floats.length);
+    long at1 = Memory.checked(addresses[first + apart] + Quantized.HEADER, floats.length);
+    long at2 = Memory.checked(addresses[first + 2 * apart] + Quantized.HEADER, floats.length);
+    long at3 = Memory.checked(addresses[first + 3 * apart] + Quantized.HEADER, floats.length);
     FloatVector sum0 = FloatVector.zero(FLOATS);
     FloatVector sum1 = sum0;
     FloatVector sum2 = sum0;

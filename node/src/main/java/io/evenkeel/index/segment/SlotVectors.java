@@ -176,7 +176,10 @@ final class SlotVectors {
         long isWanted = -((wanted >>> i) & ((1L << LANES) - 1)) >> 63;
         var both =
             LongVector.fromMemorySegment(
-                    LONGS, MEMORY, bitmap + (8L * at & isWanted), nativeOrder())
+                    LONGS,
+                    MEMORY,
+                    Memory.checked(bitmap + (8L * at & isWanted), 8 * LANES),
+                    nativeOrder())
                 .lanewise(XOR, flip)
                 .and(LongVector.fromArray(LONGS, from, at));
         both.intoArray(words, at);
@@ -197,7 +200,11 @@ final class SlotVectors {
       for (int i = 0; i < WORDS; i += LANES) {
         int at = (run << 6) + i;
         long isWanted = -((wanted >>> i) & ((1L << LANES) - 1)) >> 63;
-        LongVector.fromMemorySegment(LONGS, MEMORY, bitmap + (8L * at & isWanted), nativeOrder())
+        LongVector.fromMemorySegment(
+                LONGS,
+                MEMORY,
+                Memory.checked(bitmap + (8L * at & isWanted), 8 * LANES),
+                nativeOrder())
             .or(LongVector.fromArray(LONGS, words, at))
             .intoArray(words, at);
       }

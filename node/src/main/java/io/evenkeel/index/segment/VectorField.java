@@ -41,6 +41,11 @@ public abstract class VectorField {
 
   public final void read(int slot, float[] into) {
     MemorySegment.copy(
-        Quantized.MEMORY, ValueLayout.JAVA_FLOAT_UNALIGNED, floats(slot), into, 0, into.length);
+        Quantized.MEMORY,
+        ValueLayout.JAVA_FLOAT_UNALIGNED,
+        Memory.checked(floats(slot), Float.BYTES * into.length),
+        into,
+        0,
+        into.length);
   }
 }

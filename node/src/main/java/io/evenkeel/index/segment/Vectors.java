@@ -34,7 +34,8 @@ public final class Vectors {
 
   /** A bit for each 16-bit unit of the {@link #BYTES} at an address that is the wanted one. */
   public static long places(long address, char wanted) {
-    return ShortVector.fromMemorySegment(SHORTS, MEMORY, address, nativeOrder())
+    return ShortVector.fromMemorySegment(
+            SHORTS, MEMORY, Memory.checked(address, BYTES), nativeOrder())
         .eq((short) wanted)
         .toLong();
   }
