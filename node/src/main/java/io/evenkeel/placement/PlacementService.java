@@ -166,7 +166,14 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
         new MoveDriver(
             host.maps(),
             new MoveDriver.Tools(
-                planning, analysts, host.records(), loads, tickets, waits::stuck, steers));
+                planning,
+                analysts,
+                host.records(),
+                host.holdings().finder(host.maps()),
+                loads,
+                tickets,
+                waits::stuck,
+                steers));
     desk =
         new Desk(
             host.server(),

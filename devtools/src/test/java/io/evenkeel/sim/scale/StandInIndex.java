@@ -9,6 +9,7 @@ import io.evenkeel.placement.counts.OffHeap;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.counts.StandInTally;
 import io.evenkeel.placement.counts.WordCounts;
+import io.evenkeel.placement.counts.WordFinder;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
@@ -95,6 +96,12 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
           group.applied = Math.max(group.applied, point.position());
           show(group);
         });
+  }
+
+  /** It has no postings, so leaders read the store. */
+  @Override
+  public WordFinder finder(MapSource unused) {
+    return (_, _, _, _) -> null;
   }
 
   private void index(int listings, boolean analysed) {

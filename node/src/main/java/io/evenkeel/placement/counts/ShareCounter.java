@@ -52,6 +52,10 @@ public final class ShareCounter {
     default GroupTally tally(WordCounts counts, OffHeap scratch) {
       return new IndexTally(counts, scratch);
     }
+
+    default WordFinder finder(MapSource maps) {
+      return new PostingsFinder(this, maps);
+    }
   }
 
   private final int self;

@@ -7,6 +7,7 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.map.OwnGroups;
 import io.evenkeel.map.Publications;
 import io.evenkeel.placement.bank.Claim;
+import io.evenkeel.placement.counts.WordFinder;
 import io.evenkeel.placement.gate.GateProtocol.Subject;
 import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.gate.Tickets.Ticket;
@@ -63,6 +64,7 @@ public final class MoveDriver {
       Loop loop,
       Executor analysts,
       RecordReader records,
+      WordFinder finder,
       Loads loads,
       Tickets tickets,
       Consumer<Set<Long>> stuck,

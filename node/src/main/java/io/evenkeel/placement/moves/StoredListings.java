@@ -8,16 +8,20 @@ import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes round the stored listings of one index in one group, and reads each once a round. Finding a
+ * Goes round the wanted listings of one index in one group, and reads each once a round. Finding a
  * listing's words can take a second, so another thread reads ahead into a queue, from which the
  * planning thread takes. Thread-safe.
  */
@@ -104,17 +108,31 @@ final class StoredListings {
     return Math.max((double) queue.size() / MOST_QUEUED, (double) queuedWords / MOST_QUEUED_WORDS);
   }
 
-  /** Queues the next live listings that are wanted, and makes them known. */
-  void read(Predicate<Listing> wanted, Function<Listing, long[]> words) {
-    long start = tools.loop().nowNanos();
-    try (RecordReader.Scan scan = tools.records().scanFrom(group, indexId, nextHash)) {
-      Listing next = scan.next();
+  /** All the listings from a hash on. The stream must be closed. */
+  Stream<Listing> scanFrom(long firstHash) {
+    RecordReader.Scan scan = tools.records().scanFrom(group, indexId, firstHash);
+    return Stream.generate(scan::next).takeWhile(Objects::nonNull).onClose(scan::close);
+  }
+
+  /**
+   * Queues the next live listings that are wanted, and makes them known.
+   *
+   * @param from gives listings in the store's order, from a hash on
+   */
+  void read(
+      LongFunction<Stream<Listing>> from,
+      Predicate<Listing> wanted,
+      Function<Listing, long[]> words) {
+    try (Stream<Listing> listings = from.apply(nextHash)) {
+      long start = tools.loop().nowNanos();
+      Iterator<Listing> rest = listings.iterator();
+      Listing next = rest.hasNext() ? rest.next() : null;
       for (boolean more = true; more && next != null; ) {
         if (!next.deleted() && wanted.test(next)) {
           add(Known.of(next, words.apply(next)));
         }
         long hash = next.hash();
-        next = scan.next();
+        next = rest.hasNext() ? rest.next() : null;
         // A read can only begin at a hash, so it does not end among ids that share one.
         more =
             (next != null && next.hash() == hash)

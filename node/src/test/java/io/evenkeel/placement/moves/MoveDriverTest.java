@@ -11,6 +11,7 @@ import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.placement.Admitters;
 import io.evenkeel.placement.FakeWaiter;
 import io.evenkeel.placement.bank.Ledger;
+import io.evenkeel.placement.counts.WordFinder.Found;
 import io.evenkeel.placement.gate.GateProtocol.Answer;
 import io.evenkeel.placement.gate.GateProtocol.Ask;
 import io.evenkeel.placement.gate.GateProtocol.Item;
@@ -60,11 +61,14 @@ class MoveDriverTest {
   private final IndexInfo index = createIndex();
   private final Listing stored = listing(0, "a");
   private final List<Listing> listings = new ArrayList<>(List.of(stored));
+  private final List<String> read = new ArrayList<>();
+  private @Nullable List<Found> found;
   private final MoveDriver.Tools tools =
       new MoveDriver.Tools(
           loop,
           analyses::add,
           new Records(),
+          (_, _, _, _) -> this.found,
           new Leaders(counts(9_000, 1), counts(5_000, 1), counts(5_000, 1)).loads,
           new Tickets(loop.calls(), loop, maps, new Shortages(loop), 1),
           _ -> {},
@@ -104,6 +108,22 @@ class MoveDriverTest {
     assertThat(analyses).hasSize(1);
     analyses.remove().run();
     assertThat(plan(group)).containsExactly("a");
+  }
+
+  @Test
+  void onlyTheListingsThatTheIndexNamesAreReadAndEachOnce() {
+    listings.addAll(List.of(listing(1, "b"), listing(2, "c")));
+    found = List.of(new Found("b", 1, 1));
+    LedGroup group = group(1 << 20);
+
+    var moved = new ArrayList<String>();
+    for (int look = 0; look < 30; look++) {
+      moved.addAll(plan(group));
+      runAnalyses();
+    }
+
+    assertThat(moved).containsOnly("b");
+    assertThat(read).containsExactly("b");
   }
 
   @Test
@@ -272,7 +292,14 @@ class MoveDriverTest {
     dropServerZero();
     var own =
         new MoveDriver.Tools(
-            loop, analyses::add, tools.records(), tools.loads(), tools.tickets(), _ -> {}, steers);
+            loop,
+            analyses::add,
+            tools.records(),
+            tools.finder(),
+            tools.loads(),
+            tools.tickets(),
+            _ -> {},
+            steers);
     var driver = new MoveDriver(maps, own);
     driver.lead(maps.current().groups());
     driver.known(0).add(new Known(stored.fullId(), 7, stored.owner(), new long[] {1}, 1));
@@ -367,6 +394,7 @@ class MoveDriverTest {
   private final class Records implements RecordReader {
     @Override
     public Listing get(int group, long indexId, long hash, String id) {
+      read.add(id);
       return listings.stream().filter(each -> each.id().equals(id)).findAny().orElseThrow();
     }
 
@@ -383,6 +411,7 @@ class MoveDriverTest {
 
         @Override
         public @Nullable Listing next() {
+          read.add("a scan");
           return left.poll();
         }
 
