@@ -168,6 +168,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             new MoveDriver.Tools(
                 planning,
                 analysts,
+                host.threads().backgroundPool("move-search", ANALYSTS),
                 host.records(),
                 host.holdings().finder(host.maps()),
                 loads,

@@ -57,12 +57,14 @@ public final class MoveDriver {
    * What all the groups of one server share.
    *
    * @param analysts the threads that learn the words of stored listings
+   * @param background the same, for moves that can wait
    * @param stuck hears of the words for which a leaving server's listings find no room
    * @param steers false under hash placement, where only a leaving server's listings move
    */
   public record Tools(
       Loop loop,
       Executor analysts,
+      Executor background,
       RecordReader records,
       WordFinder finder,
       Loads loads,
@@ -108,7 +110,7 @@ public final class MoveDriver {
     this.maps = maps;
     this.tools = tools;
     forWrites = new IndexQueues(tools.analysts());
-    forMoves = new Reading(tools.loop(), new IndexQueues(tools.analysts()), this::planSoon);
+    forMoves = new Reading(tools, this::planSoon);
   }
 
   /** Starts to move listings. Any thread may call it. */

@@ -1,63 +1,45 @@
 package io.evenkeel.placement.moves;
 
 import io.evenkeel.runtime.Loop;
-import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Reads stored listings for all the groups that one server leads. A search may read hundreds for
- * each that it moves, so pacing the moves is not enough: searches rest for the time that they take.
- * Confined to the planning loop.
- */
+/** Reads listings that may move, for all the groups that one server leads. */
 final class Reading {
   private static final Logger LOG = LoggerFactory.getLogger(Reading.class);
-  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Loop loop;
-  private final IndexQueues turns;
+  private final IndexQueues atOnce;
+  private final IndexQueues givingWay;
   private final Runnable onRead;
-  private long restingUntilNanos;
 
-  /** It reads in those {@code turns}, and then runs {@code onRead} on the loop. */
-  Reading(Loop loop, IndexQueues turns, Runnable onRead) {
-    this.loop = loop;
-    this.turns = turns;
+  /** After each read it runs {@code onRead} on the loop. */
+  Reading(MoveDriver.Tools tools, Runnable onRead) {
+    loop = tools.loop();
+    atOnce = new IndexQueues(tools.analysts());
+    givingWay = new IndexQueues(tools.background());
     this.onRead = onRead;
-    restingUntilNanos = loop.nowNanos();
   }
 
-  /** Whether a read that can wait should do so. */
-  boolean isResting() {
-    return loop.nowNanos() - restingUntilNanos < 0;
-  }
-
-  /** Starts a read, which is to take that part of a core. */
-  void start(long indexId, float share, Runnable read) {
+  /** Starts a read. Unless writes or a drain wait for it, it gives way to searches. */
+  void start(long indexId, boolean pressing, Runnable read) {
     loop.requireInLoop();
     var _ =
-        turns
-            .take(indexId, () -> timed(read))
+        (pressing ? atOnce : givingWay)
+            .take(
+                indexId,
+                () -> {
+                  read.run();
+                  return true;
+                })
             .whenCompleteAsync(
-                (nanos, failure) -> {
+                (_, failure) -> {
                   if (failure == null) {
-                    rest((long) (nanos * (1.0 / share - 1)));
                     onRead.run();
                   } else {
                     LOG.warn("Could not read listings to move; trying again", failure);
                   }
                 },
                 loop);
-  }
-
-  private long timed(Runnable read) {
-    long start = loop.nowNanos();
-    read.run();
-    return loop.nowNanos() - start;
-  }
-
-  private void rest(long nanos) {
-    long from = isResting() ? restingUntilNanos : loop.nowNanos();
-    restingUntilNanos = from + Math.min(nanos, LONGEST_REST_NANOS);
   }
 }

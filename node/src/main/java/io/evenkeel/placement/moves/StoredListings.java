@@ -6,6 +6,7 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
+import io.prometheus.metrics.core.metrics.Counter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -33,6 +34,14 @@ final class StoredListings {
 
   /** After this long a read lets the index's other groups have a turn. */
   private static final long LONGEST_READ_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final Counter READ =
+      Counter.builder()
+          .name("evenkeel_listings_read_to_move_total")
+          .help(
+              "Stored listings that this server has read and analysed, to see if they should move.")
+          .withoutExemplars()
+          .register();
 
   /** Why an offer ended. */
   enum Stop {
@@ -129,6 +138,7 @@ final class StoredListings {
       Listing next = rest.hasNext() ? rest.next() : null;
       for (boolean more = true; more && next != null; ) {
         if (!next.deleted() && wanted.test(next)) {
+          READ.inc();
           add(Known.of(next, words.apply(next)));
         }
         long hash = next.hash();

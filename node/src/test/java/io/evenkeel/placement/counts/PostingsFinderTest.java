@@ -53,8 +53,10 @@ class PostingsFinderTest extends CountingServer {
   void keywordsAndTheWordOfEveryListingAreFoundFromAHashOn() {
     List<Found> all = expected(each -> each.owner().server() == self);
 
-    for (long word : List.of(schema.keyOf("k=all"), schema.keyOf("n.k=all"), SteeredWords.EVERY_LISTING)) {
-      assertThat(find(all.get(50).hash(), new ServedWord(self, word))).isEqualTo(all.subList(50, all.size()));
+    for (long word :
+        List.of(schema.keyOf("k=all"), schema.keyOf("n.k=all"), SteeredWords.EVERY_LISTING)) {
+      assertThat(find(all.get(50).hash(), new ServedWord(self, word)))
+          .isEqualTo(all.subList(50, all.size()));
     }
     assertThat(find(0, new ServedWord(self, schema.keyOf("all")))).isEmpty();
   }

@@ -67,6 +67,7 @@ class MoveDriverTest {
       new MoveDriver.Tools(
           loop,
           analyses::add,
+          analyses::add,
           new Records(),
           (_, _, _, _) -> this.found,
           new Leaders(counts(9_000, 1), counts(5_000, 1), counts(5_000, 1)).loads,
@@ -294,6 +295,7 @@ class MoveDriverTest {
         new MoveDriver.Tools(
             loop,
             analyses::add,
+            analyses::add,
             tools.records(),
             tools.finder(),
             tools.loads(),
@@ -350,8 +352,7 @@ class MoveDriverTest {
   }
 
   private LedGroup group(long knownBytes) {
-    return new LedGroup(
-        0, tools, knownBytes, new Reading(loop, new IndexQueues(analyses::add), () -> {}));
+    return new LedGroup(0, tools, knownBytes, new Reading(tools, () -> {}));
   }
 
   private void dropServerZero() {
