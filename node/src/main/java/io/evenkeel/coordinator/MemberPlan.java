@@ -4,6 +4,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MemberChooser;
+import io.evenkeel.map.Seats;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ServerInfo.State;
 import io.evenkeel.runtime.DiskSpace.Level;
@@ -100,6 +101,19 @@ final class MemberPlan {
     Map<String, Double> fairShares = fairShares();
     int fewest = chooser.fewestGroups(atMost(levelToImprove));
     int start = random.nextInt(map.groups().size());
+    if (chooser.trios().areWanted()) {
+      joinNeighbours(fairShares);
+      // Seats that keep no trio together are given up first.
+      for (int i = 0; i < map.groups().size() && searchesLeft > IMPROVEMENT_SEARCHES / 2; i++) {
+        Group group = map.group((start + i) % map.groups().size());
+        for (int member : group.members()) {
+          if (hasTooMany(member, fewest, fairShares)
+              && chooser.trios().loss(member, without(group, member)) <= 0) {
+            evenOut(group, member);
+          }
+        }
+      }
+    }
     for (int i = 0; i < map.groups().size() && searchesLeft > 0; i++) {
       improve(map.group((start + i) % map.groups().size()), fairShares, fewest);
     }
@@ -240,25 +254,84 @@ final class MemberPlan {
           && chooser.zonesOf(without(group, member)) == zones) {
         attempt(group, member, joiner -> chooser.zonesOf(swap(group, member, joiner)) > zones);
       }
-      int load = chooser.groupsOf(member);
-      if (load >= fewest + 2 && load > fairShares.getOrDefault(map.server(member).zone(), 0.0)) {
-        attempt(group, member, joiner -> chooser.groupsOf(joiner) <= load - 2);
+      if (hasTooMany(member, fewest, fairShares)) {
+        evenOut(group, member);
       }
     }
   }
 
-  private void attempt(Group group, int leaver, IntPredicate worthwhile) {
+  private void evenOut(Group group, int leaver) {
+    int load = chooser.groupsOf(leaver);
+    attempt(group, leaver, joiner -> chooser.groupsOf(joiner) <= load - 2);
+  }
+
+  /** A server that is short of groups first takes seats beside the neighbours that it has. */
+  private void joinNeighbours(Map<String, Double> fairShares) {
+    List<Integer> lacking =
+        map.servers().stream()
+            .filter(each -> each.state() == State.UP)
+            .filter(each -> mayTakeMore(each.id(), fairShares))
+            .map(ServerInfo::id)
+            .toList();
+    if (lacking.isEmpty()) {
+      return;
+    }
+    var seats = new Seats(map, chooser.trios(), this::mayImprove);
+    for (int id : lacking) {
+      for (int i = 0; i < ELECTIVE_LIMIT && mayChangeMore() && mayTakeMore(id, fairShares); i++) {
+        seats
+            .near(id)
+            .filter(seat -> chooser.trios().fit(id, without(seat.group(), seat.leaver())) > 0)
+            .filter(seat -> hasTooMany(seat.leaver(), chooser.groupsOf(id), fairShares))
+            .filter(seat -> traffic.copies(seat.group().leader()) < ELECTIVE_LIMIT)
+            .filter(seat -> reachesAll(id, without(seat.group(), seat.leaver())))
+            .max(Comparator.comparingInt(Seats.Seat::gain))
+            .ifPresent(seat -> seat(seat.group(), seat.leaver(), id));
+      }
+    }
+  }
+
+  private boolean mayTakeMore(int server, Map<String, Double> fairShares) {
+    return chooser.groupsOf(server) + 1 <= fairShares.getOrDefault(map.server(server).zone(), 0.0)
+        && traffic.copies(server) < ELECTIVE_LIMIT
+        && atMost(levelToImprove).test(server);
+  }
+
+  private boolean reachesAll(int server, List<Integer> others) {
+    return others.stream().noneMatch(other -> isCut(server, other));
+  }
+
+  private void seat(Group group, int leaver, int joiner) {
+    traffic.count(group, joiner, leaver);
+    set(group, swap(group, leaver, joiner));
+  }
+
+  private boolean hasTooMany(int server, int fewest, Map<String, Double> fairShares) {
+    int load = chooser.groupsOf(server);
+    return load >= fewest + 2 && load > fairShares.getOrDefault(map.server(server).zone(), 0.0);
+  }
+
+  private boolean mayImprove(Group group, int leaver) {
     // Its halves can then go to different servers, which gives each server more partners.
     boolean splitsFirst = map.splitsBefore(group.id()) < possibleSplits;
-    if (mayChange(group, leaver) && !hasAbsentMember(group) && !splitsFirst) {
+    return mayChange(group, leaver) && !hasAbsentMember(group) && !splitsFirst;
+  }
+
+  private void attempt(Group group, int leaver, IntPredicate worthwhile) {
+    if (mayImprove(group, leaver)) {
       searchesLeft--;
       replace(group, leaver, ELECTIVE_LIMIT, levelToImprove, worthwhile);
     }
   }
 
-  /** Whether a change that can wait may start now. At most 24 groups change, or an eighth. */
+  /** At most 24 groups change, or an eighth. */
+  private boolean mayChangeMore() {
+    return traffic.changingGroups() < Math.max(24, map.groups().size() / 8);
+  }
+
+  /** Whether a change that can wait may start now. */
   private boolean mayChange(Group group, int leaver) {
-    return traffic.changingGroups() < Math.max(24, map.groups().size() / 8)
+    return mayChangeMore()
         && traffic.handovers(leaver) < HANDOVERS_PER_SERVER
         && !planned.containsKey(group.id())
         && !traffic.isChanging(group)
@@ -278,8 +351,7 @@ final class MemberPlan {
     if (joiner == null || !worthwhile.test(joiner.id())) {
       return false;
     }
-    traffic.count(group, joiner.id(), leaver);
-    set(group, swap(group, leaver, joiner.id()));
+    seat(group, leaver, joiner.id());
     return true;
   }
 
@@ -291,7 +363,7 @@ final class MemberPlan {
         id ->
             id != leaver
                 && traffic.copies(id) < limit
-                && staying.stream().noneMatch(other -> isCut(id, other)));
+                && reachesAll(id, staying));
   }
 
   private void set(Group group, List<Integer> members) {

@@ -9,6 +9,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Lateness;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -139,10 +140,11 @@ final class Attempt {
       }
     }
     Map<Detour, List<Share>> byDetour = new LinkedHashMap<>();
-    Set<Integer> covered = new HashSet<>();
+    Map<Integer, CoverChoice> choices = new HashMap<>();
     Set<Integer> covering = new HashSet<>();
     for (Share share : displaced) {
-      int server = choose(share, map, quickest(share, byServer.keySet(), covering));
+      CoverChoice covers = choices.computeIfAbsent(share.owner(), owner -> new CoverChoice(map, displaced.stream().filter(it -> it.owner() == owner).toList()));
+      int server = choose(share, map, quickest(share, byServer.keySet(), covering, covers));
       if (server == NOBODY) {
         Detour detour = detourFor(share, map);
         if (detour == null) {
@@ -154,7 +156,7 @@ final class Attempt {
       }
       byServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(share);
       covering.add(server);
-      if (server != share.owner() && covered.add(share.owner())) {
+      if (server != share.owner() && covers.add(server)) {
         peers.get(share.owner()).covered++;
       }
     }
@@ -213,21 +215,23 @@ final class Attempt {
   }
 
   /**
-   * The owner first. If the group reaches outside the range, other relays ask its members too, and
+   * The owner first, and then one that already covers it, and then one that can cover much of it. If the group reaches outside the range, other relays ask its members too, and
    * they draw lots by how busy they are. Among equals, neighbours in one zone need the fewest
    * covers between them. A {@link Hold} needs the same choice every time.
    */
-  private Comparator<Integer> quickest(Share share, Set<Integer> asked, Set<Integer> covering) {
+  private Comparator<Integer> quickest(Share share, Set<Integer> asked, Set<Integer> covering, CoverChoice covers) {
     Comparator<Integer> ownerFirst = comparing(server -> server != share.owner());
     if (!gather.hold.isNone()) {
       return ownerFirst;
     }
     boolean inRange = peers.map().group(share.group()).members().stream().allMatch(gather.cut::has);
     return ownerFirst
-        .thenComparingDouble(server -> inRange ? 0 : gather.relief.draw(server))
-        .thenComparingInt(
+        .thenComparing(server -> !covers.has(server))
+        .thenComparingDouble(server -> inRange ? 0 : covers.weigh(server, gather.relief.draw(server)))
+        .thenComparingDouble(
             server ->
-                peers.get(server).usualMillis(asked.contains(server), covering.contains(server)))
+                (1.0 + peers.get(server).usualMillis(asked.contains(server), covering.contains(server)))
+                    / covers.reach(server))
         .thenComparing(server -> peers.map().server(server).zone());
   }
 

@@ -87,10 +87,13 @@ final class Rota {
     // Two relays may tell of one server, if the ranges have just changed.
     for (int owner :
         resting.stream().mapToInt(Shift::server).distinct().filter(cut::has).toArray()) {
-      List<Cover> own =
-          cut.sharesOf(owner).stream()
-              .map(share -> new Cover(share, choose(map, cut, byServer, share, tick)))
-              .toList();
+      List<Share> shares = cut.sharesOf(owner);
+      var choice = new CoverChoice(map, shares);
+      List<Cover> own = new ArrayList<>();
+      for (Share share : shares) {
+        own.add(new Cover(share, choose(map, cut, byServer, share, tick, choice)));
+        var _ = choice.add(own.getLast().server());
+      }
       // One share costs its owner nearly as much as all.
       if (own.stream().noneMatch(cover -> cover.server() == owner)) {
         covers.addAll(own);
@@ -112,15 +115,20 @@ final class Rota {
 
   /** The owner, if no other member will do. */
   private static int choose(
-      ClusterMap map, ScopeCutter.Cut cut, IntObjectHashMap<Shift> shifts, Share share, long tick) {
+      ClusterMap map, ScopeCutter.Cut cut, IntObjectHashMap<Shift> shifts, Share share, long tick, CoverChoice choice) {
     Group group = map.group(share.group());
+    for (int member : group.members()) {
+      if (choice.has(member) && map.serves(member, group)) {
+        return member;
+      }
+    }
     var lots = new SplittableRandom(Math.floorDiv(tick, FRAMES_PER_OUTLOOK) << 20 ^ share.group());
     int best = share.owner();
     double bestLot = Double.POSITIVE_INFINITY;
     for (int member : group.members()) {
       Shift shift = shifts.get(member);
       if (shift != null && !shift.sitsOut(tick) && map.serves(member, group) && cut.has(member)) {
-        double lot = Relief.draw(lots, shift.busy + shift.rest);
+        double lot = choice.weigh(member, Relief.draw(lots, shift.busy + shift.rest));
         best = lot < bestLot ? member : best;
         bestLot = Math.min(lot, bestLot);
       }

@@ -21,17 +21,39 @@ public final class FirstAssignment {
    */
   public static Command.LayOut initial(
       ClusterMap map, int groups, int groupSize, RandomGenerator random) {
-    var chooser = new MemberChooser(map, random);
+    var chooser = new MemberChooser(map, groups * groupSize, random);
     var layout = new ArrayList<List<Integer>>();
-    for (int group = 0; group < groups; group++) {
+    while (layout.size() < groups) {
       var members = new ArrayList<Integer>();
       while (members.size() < Math.min(groupSize, chooser.machines())) {
         members.add(requireNonNull(chooser.choose(members, _ -> true)).id());
       }
-      chooser.count(List.of(), members);
-      layout.add(members);
+      int copies = Math.clamp(chooser.trios().size(), 1, groups - layout.size());
+      for (int i = 0; i < copies; i++) {
+        chooser.count(List.of(), members);
+        layout.add(members);
+      }
+    }
+    if (chooser.trios().areWanted()) {
+      layout.replaceAll(members -> evened(members, chooser));
     }
     return led(map, layout);
+  }
+
+  /** Whole trios leave some servers with several groups more than others. */
+  private static List<Integer> evened(List<Integer> drawn, MemberChooser chooser) {
+    List<Integer> members = drawn;
+    for (int leaver : drawn) {
+      var next = new ArrayList<>(members);
+      next.remove(Integer.valueOf(leaver));
+      int joiner = requireNonNull(chooser.choose(next, _ -> true)).id();
+      next.add(joiner);
+      if (chooser.groupsOf(joiner) <= chooser.groupsOf(leaver) - 2) {
+        chooser.count(members, next);
+        members = next;
+      }
+    }
+    return members;
   }
 
   /** Puts first in each group the member that leads the fewest so far. */

@@ -2,6 +2,7 @@ package io.evenkeel.map;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Picks a group's next member: on a machine that the group lacks, in a zone that it lacks if there
- * is one, and among those the server in the fewest groups. Ties are drawn at random, so that a
- * server's groups have different partners and its loss is shared widely.
+ * is one, and among those the server in the fewest groups. Ties go to the one that best fits the
+ * {@link Trios}, and are otherwise drawn at random.
  */
 public final class MemberChooser {
   private final ClusterMap map;
@@ -26,10 +27,18 @@ public final class MemberChooser {
   private final Map<String, NavigableMap<Integer, Integer>> loads = new HashMap<>();
 
   private final int machines;
+  private final Trios trios;
 
   /** Chooses among the map's servers that are up, counting the groups that they are members of. */
   public MemberChooser(ClusterMap map, RandomGenerator random) {
+    this(map, map.groups().stream().mapToInt(group -> group.members().size()).sum(), random);
+  }
+
+  /** The same, for groups that will have that many members between them. */
+  MemberChooser(ClusterMap map, int seats, RandomGenerator random) {
     this.map = map;
+    trios = new Trios(map, seats);
+    map.groups().forEach(group -> trios.count(List.of(), group.members()));
     this.random = random;
     map.servers().stream().filter(s -> s.state() == ServerInfo.State.UP).forEach(candidates::add);
     Collections.shuffle(candidates, random);
@@ -60,19 +69,34 @@ public final class MemberChooser {
 
   private @Nullable ServerInfo leastLoaded(
       List<ServerInfo> partners, boolean inNewZone, IntPredicate allowed) {
+    List<Integer> staying = partners.stream().map(ServerInfo::id).toList();
+    List<ServerInfo> near =
+        staying.stream()
+            .filter(_ -> trios.areWanted())
+            .flatMapToInt(trios::neighbours)
+            .mapToObj(map::server)
+            .filter(server -> server.state() == ServerInfo.State.UP)
+            .toList();
+    Comparator<ServerInfo> order =
+        Comparator.<ServerInfo>comparingInt(server -> groupCounts[server.id()])
+            .thenComparingInt(server -> -trios.fit(server.id(), staying));
     ServerInfo best = null;
     int start = random.nextInt(Math.max(1, candidates.size()));
     int fewest = fewestOutsideZonesOf(inNewZone ? partners : List.of());
-    for (int i = 0; i < candidates.size(); i++) {
-      ServerInfo candidate = candidates.get((start + i) % candidates.size());
-      if ((best == null || groupCounts[candidate.id()] < groupCounts[best.id()])
+    for (int i = -near.size(); i < candidates.size(); i++) {
+      ServerInfo candidate =
+          i < 0 ? near.get(i + near.size()) : candidates.get((start + i) % candidates.size());
+      if ((best == null || order.compare(candidate, best) < 0)
           && fits(candidate, partners, inNewZone)
           && allowed.test(candidate.id())) {
         best = candidate;
-        // Reading on would hold up a large layout for longer than a coordinator's lead lasts.
-        if (groupCounts[best.id()] == fewest) {
-          break;
-        }
+      }
+      // Reading on would hold up a large layout for longer than a coordinator's lead lasts.
+      if (i >= 0
+          && best != null
+          && groupCounts[best.id()] == fewest
+          && trios.fit(best.id(), staying) >= 0) {
+        break;
       }
     }
     return best;
@@ -103,6 +127,11 @@ public final class MemberChooser {
   public void count(List<Integer> before, List<Integer> after) {
     before.forEach(member -> addGroups(member, -1));
     after.forEach(member -> addGroups(member, 1));
+    trios.count(before, after);
+  }
+
+  public Trios trios() {
+    return trios;
   }
 
   private void addGroups(int server, int groups) {

@@ -23,6 +23,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The planner against groups that take one step of what it asks in each round. */
 class GroupPlannerTest {
@@ -269,6 +271,48 @@ class GroupPlannerTest {
                 .sorted())
         .as("partners")
         .allMatch(count -> count >= 6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150,3,6.5", "150,36,9", "150,150,11", "3,147,11"})
+  void aClusterThatGrowsKeepsFewNeighboursForEachServer(int first, int added, double most) {
+    start(first);
+    apply(
+        IntStream.range(first, first + added)
+            .<Command>mapToObj(FirstAssignment::exampleServer)
+            .toList());
+    settle();
+
+    assertEven();
+    assertThat(meanNeighbours()).isBetween(6.0, most);
+  }
+
+  @Test
+  void aLostServersGroupsGoToManyAndComeTogetherOnItsSuccessor() {
+    start(150);
+    loseForGood(server -> server == 0);
+    assertThat(map().servers().stream().filter(each -> map().groupsOf(each.id()).size() == 13))
+        .hasSize(12);
+
+    apply(List.of(FirstAssignment.exampleServer(150)));
+    settle();
+
+    assertThat(neighboursOf(150)).isLessThanOrEqualTo(8);
+  }
+
+  private double meanNeighbours() {
+    return IntStream.range(0, map().servers().size())
+        .mapToLong(this::neighboursOf)
+        .average()
+        .orElseThrow();
+  }
+
+  private long neighboursOf(int server) {
+    return map().groupsOf(server).stream()
+        .flatMap(group -> group.members().stream())
+        .filter(member -> member != server)
+        .distinct()
+        .count();
   }
 
   @Test

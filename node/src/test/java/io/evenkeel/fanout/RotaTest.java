@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slow and dead servers behind relays. */
 class RotaTest {
@@ -68,6 +70,22 @@ class RotaTest {
     var servers = new ArrayList<>(map.servers());
     servers.set(3, map.server(3).withState(ServerInfo.State.DOWN));
     assertCoversCostNoRequests(new FanOutRig(1, map.withServers(servers), WITH_ROOTS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, WITH_ROOTS})
+  void oneMemberOfEachTrioCoversADeadServer(int routers) {
+    var rig = new FanOutRig(1, 36, routers);
+    rig.servers.get(3).crash(true);
+    List<FanOut> askers = rig.askers();
+    searchSteadily(rig, askers, 1000, rig::assertComplete);
+    rig.world.runFor(Duration.ofSeconds(1));
+
+    rig.covers = 0;
+    searchSteadily(rig, askers, 1, rig::assertComplete);
+    rig.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(rig.covers).isEqualTo(3);
   }
 
   private static void assertCoversCostNoRequests(FanOutRig rig) {

@@ -31,19 +31,24 @@ class FirstAssignmentTest {
     assertThat(led.getMax()).isLessThanOrEqualTo(groups / servers + 2);
   }
 
-  @Test
-  void aServersGroupsHaveDifferentPartners() {
-    ClusterMap map = FirstAssignment.example(300, 1_200, 3, 7);
-    var neighbours =
-        perServer(
-            map,
-            server -> {
-              var partners = new HashSet<Integer>();
-              map.groupsOf(server).forEach(group -> partners.addAll(group.members()));
-              return partners.size() - 1;
-            });
+  @ParameterizedTest
+  @CsvSource({"27,6", "300,6", "47,7", "100,7", "2000,6.1"})
+  void aLargeClustersServersAreEvenlyLoadedAndInAboutThreeTrios(int servers, double most) {
+    ClusterMap map = FirstAssignment.example(servers, 4 * servers, 3, 7);
 
-    assertThat(neighbours.getAverage()).isGreaterThan(21);
+    var neighbours = perServer(map, server -> neighboursOf(map, server));
+    assertThat(neighbours.getAverage()).isBetween(5.9, most);
+    assertThat(neighbours.getMin()).isGreaterThanOrEqualTo(5);
+    var held = perServer(map, server -> map.groupsOf(server).size());
+    assertThat(held.getMin()).isGreaterThanOrEqualTo(11);
+    assertThat(held.getMax()).isLessThanOrEqualTo(13);
+  }
+
+  @Test
+  void aSmallClustersServersReachMostOthers() {
+    ClusterMap map = layOut(24, i -> "machine-" + i, _ -> "one-zone");
+
+    assertThat(perServer(map, server -> neighboursOf(map, server)).getAverage()).isGreaterThan(14);
   }
 
   @Test
@@ -107,6 +112,12 @@ class FirstAssignmentTest {
         List.of(FirstAssignment.initial(state.map(), 4 * servers, 3, new SplittableRandom(1))));
     assertThat(state.map().groups()).hasSize(4 * servers);
     return state.map();
+  }
+
+  private static int neighboursOf(ClusterMap map, int server) {
+    var partners = new HashSet<Integer>();
+    map.groupsOf(server).forEach(group -> partners.addAll(group.members()));
+    return partners.size() - 1;
   }
 
   private static long zonesOf(ClusterMap map, Group group) {

@@ -158,9 +158,10 @@ final class ModelMembership {
     int most = isUp(old) ? chooser.groupsOf(old) - 2 : Integer.MAX_VALUE;
     ServerInfo next = chooser.choose(staying, id -> !copying[id] && chooser.groupsOf(id) <= most);
     if (next != null) {
-      chooser.count(List.of(old), List.of(next.id()));
+      List<Integer> before = List.copyOf(roster.members);
       copying[next.id()] = true;
       roster.members.set(roster.members.indexOf(old), next.id());
+      chooser.count(before, roster.members);
       roster.candidates.removeIf(candidate -> candidate == old);
       roster.leaving.add(old);
 

@@ -1,0 +1,97 @@
+package io.evenkeel.map;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Counts the groups that each two servers share, and says how well a server fits into a group.
+ *
+ * <p>A <em>trio</em> is the members that several groups have in common. A neighbour covers all the
+ * shares that it has of one owner for little more than the price of one, so a server should be in
+ * few trios. With fewer than three, its words could spread to too few others. So two servers fit
+ * the better the more groups they share, up to a third of a server's. See journal/trios.md.
+ */
+public final class Trios {
+  /** In a cluster up to this size a server's groups can reach all others, and they should. */
+  static final int MOST_SERVERS_WITHOUT = 24;
+
+  private static final int PER_SERVER = Integer.getInteger("evenkeel.trios", 3);
+
+  /** For each server, the other members of each of its groups. */
+  private final IntArrayList[] partners;
+
+  /** How many groups a trio should have, or 0 if there are to be no trios. */
+  private final int size;
+
+  /** It has counted no group yet. The groups will have that many members between them. */
+  Trios(ClusterMap map, int seats) {
+    partners = new IntArrayList[map.servers().size()];
+    Arrays.setAll(partners, _ -> new IntArrayList());
+    long staying =
+        map.servers().stream()
+            .map(ServerInfo::state)
+            .filter(state -> state == ServerInfo.State.UP || state == ServerInfo.State.DOWN)
+            .count();
+    size =
+        staying <= MOST_SERVERS_WITHOUT ? 0 : (int) Math.round((double) seats / staying / PER_SERVER);
+  }
+
+  int size() {
+    return size;
+  }
+
+  public boolean areWanted() {
+    return size > 1;
+  }
+
+  void count(List<Integer> before, List<Integer> after) {
+    for (int one : before) {
+      for (int other : before) {
+        if (one != other) {
+          partners[one].removeFirst(other);
+        }
+      }
+    }
+    for (int one : after) {
+      for (int other : after) {
+        if (one != other) {
+          partners[one].add(other);
+        }
+      }
+    }
+  }
+
+  /** The servers that share a group with this one. */
+  public IntStream neighbours(int server) {
+    return Arrays.stream(partners[server].buffer, 0, partners[server].size()).distinct();
+  }
+
+  /** What is gained if the server joins those that stay in a group. A stranger gains 0. */
+  public int fit(int joiner, List<Integer> staying) {
+    return fit(joiner, staying, 0);
+  }
+
+  /** What is lost if the server leaves those that stay. */
+  public int loss(int leaver, List<Integer> staying) {
+    return fit(leaver, staying, 1);
+  }
+
+  private int fit(int server, List<Integer> staying, int counted) {
+    int sum = 0;
+    for (int i = 0; areWanted() && i < staying.size(); i++) {
+      int others = shared(server, staying.get(i)) - counted;
+      sum += others < size ? others : size * (size - others - 1);
+    }
+    return sum;
+  }
+
+  private int shared(int one, int other) {
+    int count = 0;
+    for (int i = 0; i < partners[one].size(); i++) {
+      count += partners[one].get(i) == other ? 1 : 0;
+    }
+    return count;
+  }
+}
