@@ -7,6 +7,7 @@ import io.evenkeel.map.MemberChooser;
 import io.evenkeel.map.Seats;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ServerInfo.State;
+import io.evenkeel.map.Trios;
 import io.evenkeel.runtime.DiskSpace.Level;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -103,15 +104,8 @@ final class MemberPlan {
     int start = random.nextInt(map.groups().size());
     if (chooser.trios().areWanted()) {
       joinNeighbours(fairShares);
-      // Seats that keep no trio together are given up first.
       for (int i = 0; i < map.groups().size() && searchesLeft > IMPROVEMENT_SEARCHES / 2; i++) {
-        Group group = map.group((start + i) % map.groups().size());
-        for (int member : group.members()) {
-          if (hasTooMany(member, fewest, fairShares)
-              && chooser.trios().loss(member, without(group, member)) <= 0) {
-            evenOut(group, member);
-          }
-        }
+        giveUpLooseSeat(map.group((start + i) % map.groups().size()), fairShares, fewest);
       }
     }
     for (int i = 0; i < map.groups().size() && searchesLeft > 0; i++) {
@@ -260,6 +254,27 @@ final class MemberPlan {
     }
   }
 
+  /**
+   * Seats that keep no trio together are given up first. So are those of two servers that share so
+   * many groups, as after a split, that one has too few neighbours.
+   */
+  private void giveUpLooseSeat(Group group, Map<String, Double> fairShares, int fewest) {
+    Trios trios = chooser.trios();
+    for (int member : group.members()) {
+      List<Integer> staying = without(group, member);
+      int loss = trios.loss(member, staying);
+      int load = chooser.groupsOf(member);
+      if (loss <= 0 && hasTooMany(member, fewest, fairShares)) {
+        evenOut(group, member);
+      } else if (loss < 0 && load > fewest && group.members().stream().anyMatch(trios::isNarrow)) {
+        attempt(
+            group,
+            member,
+            joiner -> chooser.groupsOf(joiner) < load && trios.fit(joiner, staying) >= 0);
+      }
+    }
+  }
+
   private void evenOut(Group group, int leaver) {
     int load = chooser.groupsOf(leaver);
     attempt(group, leaver, joiner -> chooser.groupsOf(joiner) <= load - 2);
@@ -360,10 +375,7 @@ final class MemberPlan {
     return chooser.choose(
         staying,
         atMost(fullest),
-        id ->
-            id != leaver
-                && traffic.copies(id) < limit
-                && reachesAll(id, staying));
+        id -> id != leaver && traffic.copies(id) < limit && reachesAll(id, staying));
   }
 
   private void set(Group group, List<Integer> members) {

@@ -143,7 +143,12 @@ final class Attempt {
     Map<Integer, CoverChoice> choices = new HashMap<>();
     Set<Integer> covering = new HashSet<>();
     for (Share share : displaced) {
-      CoverChoice covers = choices.computeIfAbsent(share.owner(), owner -> new CoverChoice(map, displaced.stream().filter(it -> it.owner() == owner).toList()));
+      CoverChoice covers =
+          choices.computeIfAbsent(
+              share.owner(),
+              owner ->
+                  new CoverChoice(
+                      map, displaced.stream().filter(it -> it.owner() == owner).toList()));
       int server = choose(share, map, quickest(share, byServer.keySet(), covering, covers));
       if (server == NOBODY) {
         Detour detour = detourFor(share, map);
@@ -215,11 +220,13 @@ final class Attempt {
   }
 
   /**
-   * The owner first, and then one that already covers it, and then one that can cover much of it. If the group reaches outside the range, other relays ask its members too, and
-   * they draw lots by how busy they are. Among equals, neighbours in one zone need the fewest
-   * covers between them. A {@link Hold} needs the same choice every time.
+   * The owner first, and then one that already covers it, and then one that can cover much of it.
+   * If the group reaches outside the range, other relays ask its members too, and they draw lots by
+   * how busy they are. Among equals, neighbours in one zone need the fewest covers between them. A
+   * {@link Hold} needs the same choice every time.
    */
-  private Comparator<Integer> quickest(Share share, Set<Integer> asked, Set<Integer> covering, CoverChoice covers) {
+  private Comparator<Integer> quickest(
+      Share share, Set<Integer> asked, Set<Integer> covering, CoverChoice covers) {
     Comparator<Integer> ownerFirst = comparing(server -> server != share.owner());
     if (!gather.hold.isNone()) {
       return ownerFirst;
@@ -227,10 +234,14 @@ final class Attempt {
     boolean inRange = peers.map().group(share.group()).members().stream().allMatch(gather.cut::has);
     return ownerFirst
         .thenComparing(server -> !covers.has(server))
-        .thenComparingDouble(server -> inRange ? 0 : covers.weigh(server, gather.relief.draw(server)))
+        .thenComparingDouble(
+            server -> inRange ? 0 : covers.weigh(server, gather.relief.draw(server)))
         .thenComparingDouble(
             server ->
-                (1.0 + peers.get(server).usualMillis(asked.contains(server), covering.contains(server)))
+                (1.0
+                        + peers
+                            .get(server)
+                            .usualMillis(asked.contains(server), covering.contains(server)))
                     / covers.reach(server))
         .thenComparing(server -> peers.map().server(server).zone());
   }

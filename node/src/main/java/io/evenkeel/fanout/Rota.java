@@ -115,7 +115,12 @@ final class Rota {
 
   /** The owner, if no other member will do. */
   private static int choose(
-      ClusterMap map, ScopeCutter.Cut cut, IntObjectHashMap<Shift> shifts, Share share, long tick, CoverChoice choice) {
+      ClusterMap map,
+      ScopeCutter.Cut cut,
+      IntObjectHashMap<Shift> shifts,
+      Share share,
+      long tick,
+      CoverChoice choice) {
     Group group = map.group(share.group());
     for (int member : group.members()) {
       if (choice.has(member) && map.serves(member, group)) {

@@ -35,7 +35,9 @@ public final class Trios {
             .filter(state -> state == ServerInfo.State.UP || state == ServerInfo.State.DOWN)
             .count();
     size =
-        staying <= MOST_SERVERS_WITHOUT ? 0 : (int) Math.round((double) seats / staying / PER_SERVER);
+        staying <= MOST_SERVERS_WITHOUT
+            ? 0
+            : (int) Math.round((double) seats / staying / PER_SERVER);
   }
 
   int size() {
@@ -66,6 +68,11 @@ public final class Trios {
   /** The servers that share a group with this one. */
   public IntStream neighbours(int server) {
     return Arrays.stream(partners[server].buffer, 0, partners[server].size()).distinct();
+  }
+
+  /** Whether the server has fewer neighbours than its trios should give it. */
+  public boolean isNarrow(int server) {
+    return neighbours(server).count() < 2L * PER_SERVER;
   }
 
   /** What is gained if the server joins those that stay in a group. A stranger gains 0. */
