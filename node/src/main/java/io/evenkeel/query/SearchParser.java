@@ -273,7 +273,7 @@ public record SearchParser(
     }
     List<AggPlan> aggs = parser.plans(aggregations);
     boolean preview = AggregationParser.mostBuckets(aggs) > AggPlan.MAX_BUCKETS;
-    SourceFilter source = sourceInUrl == null ? page.source() : sourceInUrl;
+    SourceFilter source = sourceInUrl == null ? page.source() : sourceInUrl.under(schema);
     Suggestions suggestions =
         options.get("suggest") == null
             ? null
@@ -352,7 +352,7 @@ public record SearchParser(
         from,
         size,
         details == null || details.showsSource() || options.has("_source")
-            ? SourceFilter.parse(options.get("_source"))
+            ? SourceFilter.parse(options.get("_source")).under(schema)
             : SourceFilter.NONE,
         shown(options, showsBest, showsScores, details),
         sort,

@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.replication.Condition.IfSeqNo;
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
@@ -34,7 +35,7 @@ public record WriteOp(
     Condition condition,
     boolean needsNewestMapping,
     @Nullable Arrival arrival,
-    Condition.@Since(WriteOp.BASIS_LEVEL) @Nullable IfSeqNo basis,
+    @Since(WriteOp.BASIS_LEVEL) @Nullable IfSeqNo basis,
     @Since(Rerun.LEVEL) @Nullable Rerun rerun) {
   public static final int BASIS_LEVEL = 17;
   public static final Condition.IfSeqNo NO_LISTING = new Condition.IfSeqNo(-1, -1);
@@ -170,7 +171,7 @@ public record WriteOp(
     return with(when, basis, rerun);
   }
 
-  public WriteOp on(Condition.@Nullable IfSeqNo judged) {
+  public WriteOp on(@Nullable IfSeqNo judged) {
     return with(arrival, judged, rerun);
   }
 
@@ -195,8 +196,7 @@ public record WriteOp(
         null);
   }
 
-  private WriteOp with(
-      @Nullable Arrival when, Condition.@Nullable IfSeqNo judged, @Nullable Rerun script) {
+  private WriteOp with(@Nullable Arrival when, @Nullable IfSeqNo judged, @Nullable Rerun script) {
     return new WriteOp(
         kind,
         indexId,

@@ -7,6 +7,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.placement.TreeBalanceClient;
+import io.evenkeel.query.RecentSearches;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Refresher;
@@ -16,6 +17,7 @@ import io.evenkeel.rest.cluster.Cat;
 import io.evenkeel.rest.cluster.ClusterHealth;
 import io.evenkeel.rest.cluster.ClusterMetrics;
 import io.evenkeel.rest.cluster.Monitoring;
+import io.evenkeel.rest.cluster.NodeStats;
 import io.evenkeel.rest.cluster.Operations;
 import io.evenkeel.rest.cluster.RootEndpoint;
 import io.evenkeel.rest.cluster.Status;
@@ -26,6 +28,7 @@ import io.evenkeel.rest.document.WriteEndpoints;
 import io.evenkeel.rest.index.Admin;
 import io.evenkeel.rest.index.Aliases;
 import io.evenkeel.rest.index.Analyze;
+import io.evenkeel.rest.index.Discovery;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Inspection;
 import io.evenkeel.rest.index.Meanings;
@@ -39,6 +42,7 @@ import io.evenkeel.rest.search.SearchEndpoints;
 import io.evenkeel.rest.search.SearchLog;
 import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.snapshot.SnapshotApi;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DetourNetwork;
 import io.evenkeel.runtime.Loop;
@@ -76,6 +80,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
    * What the router's process provides.
    *
    * @param loop that of the map and of writes
+   * @param httpPort where clients reach it
    */
   public record Host(
       Threads threads,
@@ -83,7 +88,8 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
       DetourNetwork network,
       Calls calls,
       MapFollower maps,
-      MemoryBudget memory) {}
+      MemoryBudget memory,
+      int httpPort) {}
 
   public static RouterApi start(
       ClusterConfig cluster,
@@ -136,6 +142,10 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
             new SnapshotApi.Host(host.threads, loop, calls, storage, wiring.routers(), agreed),
             indexes,
             refresher);
+    var self =
+        new NodeStats.Router(
+            name, calls.self(), new Address(calls.self().host(), host.httpPort), searches, writes);
+    var recent = new RecentSearches();
     Function<Indexes, List<Route>> ofListings =
         seen -> {
           var finder = new Searcher(seen, searchService, coordination, time, null);
@@ -143,12 +153,13 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                   RootEndpoint.routes(cluster, name),
                   new Admin(seen, coordination, refresher).routes(),
                   new Inspection(seen).routes(),
+                  new Discovery(seen).routes(),
                   new Aliases(seen, coordination).routes(),
                   new Analyze(seen).routes(),
                   new WriteEndpoints(seen, documents, refresher, writes).routes(),
                   new ReadEndpoints(seen, documents, refresher).routes(),
                   new Export(seen, documents, coordination).routes(),
-                  new SearchEndpoints(finder, log).routes(),
+                  new SearchEndpoints(finder, log, recent).routes(),
                   ByQuery.routes(finder, refresher, tasks),
                   new TaskEndpoints(tasks).routes(),
                   new Scrolls(finder).routes(),
@@ -170,6 +181,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                 new Status(name, coordination, coordinators, balance, vitals, searches, writes)
                     .routes(),
                 new Balances(balance, indexes).routes(),
+                new NodeStats(self, searcher, vitals, balance).routes(),
                 new Operations(coordination, coordinators, wiring.routers()).routes(),
                 Monitoring.routes(
                     new ClusterMetrics(

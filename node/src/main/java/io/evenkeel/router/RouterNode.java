@@ -70,7 +70,7 @@ public final class RouterNode implements AutoCloseable {
     MemoryBudget memory = MemoryBudget.ofHeap();
     try {
       var departure = new Departure(Clock.SYSTEM);
-      RouterApi.Host host = host(cluster, node, threads, network, memory);
+      RouterApi.Host host = host(cluster, node, threads, network, memory, settings.port());
       var api =
           RouterApi.start(
               cluster,
@@ -105,12 +105,13 @@ public final class RouterNode implements AutoCloseable {
       NodeConfig node,
       Threads threads,
       NettyNetwork direct,
-      MemoryBudget memory) {
+      MemoryBudget memory,
+      int httpPort) {
     Loop loop = threads.loop("router");
     var network = new DetourNetwork(direct);
     var calls = new Calls(network, loop);
     var maps = MapFollower.forRouter(cluster, node.data(), loop, network);
-    return new RouterApi.Host(threads, loop, network, calls, maps, memory);
+    return new RouterApi.Host(threads, loop, network, calls, maps, memory, httpPort);
   }
 
   /** First finishes the requests and tasks in hand, for up to 20 s. */

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /**
  * Opens some endpoints to scoped users. Each user gets endpoints of its own, made from the indexes
- * that it sees, so none can forget a scope or share a cache with another's.
+ * that it sees, so none can forget a scope.
  */
 final class ScopedRoutes {
   /**
@@ -54,7 +54,9 @@ final class ScopedRoutes {
           "get_settings",
           "get_alias",
           "alias_exists",
-          "analyze");
+          "analyze",
+          "field_caps",
+          "resolve_index");
 
   private static final int MOST_KEPT = 4_096;
 

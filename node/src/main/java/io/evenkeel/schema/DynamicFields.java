@@ -6,6 +6,8 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.DateFormat;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Infers mappings for the fields of one listing that the mapping lacks, as OpenSearch does. */
@@ -14,11 +16,17 @@ final class DynamicFields implements ListingReader.UnknownFields {
   private static final String SLASHED = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd";
 
   private final boolean detectDates;
+  private final DynamicTemplates templates;
+
+  /** The new fields that a template has mapped. What is in them is judged under that mapping. */
+  private final Set<String> templated = new HashSet<>();
+
   private final MappingMerge merge = new MappingMerge();
   private @Nullable ObjectNode inferred;
 
-  DynamicFields(boolean detectDates) {
-    this.detectDates = detectDates;
+  DynamicFields(Schema schema) {
+    detectDates = schema.detectsDates();
+    templates = schema.templates();
   }
 
   /** The mappings to add, or null if there are none. */
@@ -46,10 +54,31 @@ final class DynamicFields implements ListingReader.UnknownFields {
     } else if (!value.isNull()) {
       String path = Mapped.join(parent, name);
       MappingMerge.checkNotEmpty(name, path);
+      int dot = name.indexOf('.');
+      if (dot > 0 && !templates.all().isEmpty()) { // A template may match the object on the way.
+        infer(
+            parent,
+            name.substring(0, dot),
+            StrictJson.newObject().set(name.substring(dot + 1), value));
+        return;
+      } else if (templated.contains(path)) {
+        return;
+      }
+      ObjectNode usual = StrictJson.newObject();
+      describe(value, usual);
+      ObjectNode given = templates.mappingOf(path, MappingMerge.typeOf(usual));
+      if (given != null && usual.has("format") && MappingMerge.typeOf(given).equals("date")) {
+        given.putIfAbsent("format", usual.get("format"));
+      }
       ObjectNode update = StrictJson.newObject();
-      describe(value, update.putObject("properties").putObject(path));
+      update.putObject("properties").set(path, given == null ? usual : given);
       inferred = inferred == null ? StrictJson.newObject() : inferred;
       merge.merge(inferred, update);
+      if (given != null) {
+
+        templated.add(path);
+        return;
+      }
       value
           .properties()
           .forEach(entry -> infer(path, FieldNames.of(entry.getKey()), entry.getValue()));

@@ -3,10 +3,12 @@ package io.evenkeel.schema;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.DateFormat;
+import io.evenkeel.schema.value.IpBlock;
 import io.evenkeel.schema.value.NumberKind;
 import io.evenkeel.schema.value.Precision;
 import io.evenkeel.schema.value.VectorSpace;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Locale;
 import java.util.Map;
 import org.apache.lucene.analysis.Analyzer;
@@ -23,11 +25,16 @@ public sealed interface FieldType {
     return this instanceof Geo
         || this instanceof Feature
         || this instanceof Vector
-        || this instanceof Completion;
+        || this instanceof Completion
+        || this instanceof Range;
   }
 
-  /** Words, found by analysis. {@code gap} positions are left empty between two values. */
-  record Text(Analyzer analyzer, Analyzer searchAnalyzer, int gap) implements FieldType {
+  /**
+   * Words, found by analysis. {@code gap} positions are left empty between two values. Without
+   * {@code norms}, a text's length has no say in its score.
+   */
+  record Text(Analyzer analyzer, Analyzer searchAnalyzer, int gap, boolean norms)
+      implements FieldType {
     @Override
     public String name() {
       return "text";
@@ -76,6 +83,73 @@ public sealed interface FieldType {
                 "Failed to parse value [%.100s] as only [true] or [false] are allowed"
                     .formatted(value));
       };
+    }
+  }
+
+  /** An IPv4 or IPv6 address. Its term is its 16 bytes in hexadecimal, and so sorts as they do. */
+  record Ip() implements Exact {
+    @Override
+    public String name() {
+      return "ip";
+    }
+
+    @Override
+    public String term(String value) {
+      return IpBlock.ofAddress(value).first();
+    }
+  }
+
+  /**
+   * A span of numbers or dates. Each is indexed as a nested object with its first and last stored
+   * number, so that the ends of two spans are never taken for one.
+   *
+   * @param ends a {@link Numeric} or a {@link Date}
+   */
+  record Range(FieldType ends) implements FieldType {
+    @Override
+    public String name() {
+      return ends.name() + "_range";
+    }
+
+    public static String firstOf(String path) {
+      return path + "._ek_first";
+    }
+
+    public static String lastOf(String path) {
+      return path + "._ek_last";
+    }
+
+    void read(String path, JsonNode span, ValueSink sink) {
+      if (!span.isObject()
+          || span.propertyStream().anyMatch(each -> !each.getKey().matches("[gl]te?"))) {
+        throw new IllegalArgumentException("expected an object with [gt], [gte], [lt] or [lte]");
+      }
+      long first = end(span, "gt", 1, Long.MIN_VALUE);
+      long last = end(span, "lt", -1, Long.MAX_VALUE);
+      if (first > last) {
+        throw new IllegalArgumentException("its lower bound is above its upper one");
+      }
+      ValueSink own = sink.child(path, span);
+      own.number(firstOf(path), first);
+      own.number(lastOf(path), last);
+    }
+
+    private long end(JsonNode span, String exclusive, int inwards, long open) {
+      boolean excludes = span.hasNonNull(exclusive);
+      JsonNode bound = span.path(excludes ? exclusive : exclusive + "e");
+      if (bound.isNull() || bound.isMissingNode()) {
+        return open;
+      } else if (bound.isContainerNode() || (excludes && span.hasNonNull(exclusive + "e"))) {
+        throw new IllegalArgumentException("it takes one value for each of its ends");
+      }
+      long stored =
+          ends instanceof Numeric type
+              ? type.kind().stored(type.read(bound), RoundingMode.DOWN)
+              : ((Date) ends).format().parse(bound.asText());
+      if (excludes && stored == ~open) {
+        throw new IllegalArgumentException("no value lies within its bounds");
+      }
+      return excludes ? stored + inwards : stored;
     }
   }
 

@@ -28,8 +28,10 @@ public final class IndexSettings {
           "blocks.metadata", "false",
           "blocks.read_only", "false",
           "blocks.read_only_allow_delete", "false",
-          "hidden", "false",
-          "mapping.total_fields.limit", String.valueOf(MappingMerge.MAX_FIELDS));
+          "hidden", "false");
+
+  /** A higher one is taken, since templates ask for room that they seldom use. It is not given. */
+  private static final String FIELD_LIMIT = "mapping.total_fields.limit";
 
   private static final String NESTED_LIMIT = "mapping.nested_objects.limit";
   private static final String WINDOW = "max_result_window";
@@ -115,6 +117,8 @@ public final class IndexSettings {
     if (steps.length == 5
         || !(name.startsWith("analysis.")
             || name.equals(NESTED_LIMIT)
+            || (name.equals(FIELD_LIMIT)
+                && (value.isNull() || value.asInt() >= MappingMerge.MAX_FIELDS))
             || name.equals(WINDOW)
             || (name.equals(PIPELINE) && value.isValueNode())
             || (value.isNull() ? FIXED.containsKey(name) : value.asText().equals(FIXED.get(name)))

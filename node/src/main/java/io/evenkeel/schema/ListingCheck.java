@@ -37,7 +37,7 @@ final class ListingCheck {
   /** If it finds new fields, it gives nothing else. */
   private Checked underKnownFields() {
     var values = new ValueCollector();
-    var unknown = new DynamicFields(schema.detectsDates());
+    var unknown = new DynamicFields(schema);
     new ListingReader(schema, Integer.MAX_VALUE, true, values, unknown)
         .read(schema.root(), Schema.parseSource(source));
     return unknown.inferred() == null

@@ -93,13 +93,17 @@ final class ListingReader {
     }
   }
 
-  private Holder nested(String path, Mapped.Nesting nesting, JsonNode value) {
+  private void countChild() {
     if (++children > schema.mostNestedObjects() && strict) {
       throw error(
           "The number of nested documents has exceeded the allowed limit of ["
               + schema.mostNestedObjects()
               + "]. This limit can be set by changing the [index.mapping.nested_objects.limit] index level setting.");
     }
+  }
+
+  private Holder nested(String path, Mapped.Nesting nesting, JsonNode value) {
+    countChild();
     Set<ValueSink> sinks = new LinkedHashSet<>();
     sinks.add(holder.sinks().getFirst().child(path, value));
     sinks.addAll(nesting.inParent() ? holder.sinks() : List.of());
@@ -141,6 +145,9 @@ final class ListingReader {
     JsonNode value = given.isNull() ? field.nullValue() : given;
     try {
       budget.step(VALUE_STEPS);
+      if (field.type() instanceof FieldType.Range) {
+        countChild();
+      }
       if (value != null && !tooCostly.contains(field.path())) {
         int chars = field.path().length() + (value.isTextual() ? value.textValue().length() : 0);
         for (ValueSink sink : holder.of(field.path()).sinks()) {

@@ -26,7 +26,8 @@ final class MappingMerge {
   private static final int MAX_RESTORED_CHARS = 16 << 20;
 
   static final Set<String> CHANGEABLE =
-      Set.of("dynamic", "_meta", "date_detection", "search_analyzer");
+      Set.of(
+          "dynamic", "_meta", "date_detection", "search_analyzer", "_source", DynamicTemplates.KEY);
 
   private static final Set<String> RESERVED =
       Set.of(

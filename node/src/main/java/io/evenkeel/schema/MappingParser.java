@@ -3,6 +3,7 @@ package io.evenkeel.schema;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.analysis.Analyzers;
+import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.NumberKind;
@@ -11,8 +12,10 @@ import io.evenkeel.schema.value.VectorSpace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,8 @@ final class MappingParser {
   static final String ERROR = "mapper_parsing_exception";
 
   private static final int MAX_NESTED_FIELDS = 50;
+  private static final int MOST_EXCLUDES = 256;
+  private static final String AS_YOU_TYPE = "search_as_you_type";
   private static final int WIDEST_GAP = 100_000;
   private static final int MOST_DIMENSIONS = 16_000;
   private static final int LONGEST_SUGGESTION = 1000;
@@ -30,6 +35,9 @@ final class MappingParser {
   private final Map<String, Mapped> byPath = new TreeMap<>();
   private final List<ApiException> flaws = new ArrayList<>();
   private int nestedFields;
+  private List<Glob> unshown = List.of();
+  private DynamicTemplates templates = DynamicTemplates.NONE;
+  private @Nullable String novelty;
 
   /** {@code added} maps a path to the mapping version that added it. */
   MappingParser(Analyzers analyzers, JsonNode added) {
@@ -45,7 +53,16 @@ final class MappingParser {
     options.allowOnly("numeric_detection", "false");
     Options source = options.object("_source");
     source.allowOnly("enabled", "true");
+    unshown = source.texts("excludes").stream().map(Glob::new).toList();
+    if (unshown.size() > MOST_EXCLUDES) {
+      throw source.error("is limited to " + MOST_EXCLUDES + " [excludes]");
+    }
     source.finish();
+    templates = DynamicTemplates.parse(options.list(DynamicTemplates.KEY), analyzers);
+    novelty =
+        source.has("excludes")
+            ? "_source.excludes"
+            : options.has(DynamicTemplates.KEY) ? DynamicTemplates.KEY : null;
     byPath.put("", branch("", options, Mapped.Dynamic.TRUE, null));
     options.finish();
     byPath.values().forEach(this::checkCopies);
@@ -99,7 +116,8 @@ final class MappingParser {
     // Without an index, OpenSearch searches doc values.
     boolean sortable = hasDocValues && options.flag("doc_values", true);
     boolean searchable = options.flag("index", true) || sortable;
-    boolean canBeMalformed = hasDocValues && !(type instanceof FieldType.Exact);
+    boolean canBeMalformed =
+        hasDocValues && (type instanceof FieldType.Ip || !(type instanceof FieldType.Exact));
     boolean ignoreMalformed = canBeMalformed && options.flag("ignore_malformed", false);
     JsonNode nullValue = hasDocValues ? options.get("null_value") : null;
 
@@ -109,11 +127,16 @@ final class MappingParser {
             since(path),
             type,
             searchable,
-            sortable,
+            sortable && !(type instanceof FieldType.Ip), // Its terms are not as users spell it.
             options.flag("store", false),
             ignoreMalformed,
             nullValue,
-            subFields(path, options.object("fields")),
+            Stream.concat(
+                    subFields(path, options.object("fields")).stream(),
+                    typeName.equals(AS_YOU_TYPE)
+                        ? shingles(path, (FieldType.Text) type, searchable, options)
+                        : Stream.empty())
+                .toList(),
             options.texts("copy_to"));
     // Every node parses the mappings, under no budget, so a normalizer must not run here.
     boolean analysed = type instanceof FieldType.Keyword keyword && keyword.normalizer() != null;
@@ -128,6 +151,56 @@ final class MappingParser {
       }
     }
     return leaf;
+  }
+
+  /** The sub-fields {@code _2gram} and so on, of as many words in a row. */
+  private Stream<Mapped.Leaf> shingles(
+      String path, FieldType.Text words, boolean searchable, Options options) {
+    var fields = new ArrayList<Mapped.Leaf>();
+    for (int size = 2; size <= options.integer("max_shingle_size", 3, 2, 4); size++) {
+      var type =
+          new FieldType.Text(
+              analyzers.shingled(words.analyzer(), size),
+              analyzers.shingled(words.searchAnalyzer(), size),
+              words.gap(),
+              words.norms());
+      var field =
+          new Mapped.Leaf(
+              path + "._" + size + "gram",
+              since(path),
+              type,
+              searchable,
+              false,
+              false,
+              false,
+              null,
+              List.of(),
+              List.of());
+      if (byPath.put(field.path(), field) != null) {
+        throw options.error("has a sub-field of its own called [" + field.path() + "]");
+      }
+      fields.add(field);
+    }
+    return fields.stream();
+  }
+
+  /** The mapping's {@code _source.excludes}. */
+  List<Glob> unshown() {
+    return unshown;
+  }
+
+  DynamicTemplates templates() {
+    return templates;
+  }
+
+  /** Something that was parsed which nodes of feature level 16 cannot read, if anything was. */
+  @Nullable String novelty() {
+    return novelty;
+  }
+
+  private <T> T novel(String name, T part) {
+    novelty = name;
+    return part;
   }
 
   /** What was parsed that a new mapping is refused for, though a stored one is not. */
@@ -159,6 +232,10 @@ final class MappingParser {
             normalizer == null ? null : analyzers.normalizer(normalizer),
             options.integer("ignore_above", Integer.MAX_VALUE, 0, Integer.MAX_VALUE));
       }
+      case AS_YOU_TYPE -> novel(name, text(options));
+      case "ip" -> novel(name, new FieldType.Ip());
+      case "integer_range", "long_range", "float_range", "double_range", "date_range" ->
+          novel(name, range(name, options));
       case "boolean" -> new FieldType.Bool();
       case "byte", "short", "integer", "long", "float", "double" ->
           new FieldType.Numeric(
@@ -184,6 +261,16 @@ final class MappingParser {
       case "completion" -> completion(options);
       default -> throw options.unsupported("type", name);
     };
+  }
+
+  private FieldType range(String name, Options options) {
+    String ends = name.substring(0, name.indexOf('_'));
+    options.flag("doc_values", true);
+    options.allowOnly("coerce", "true");
+    return new FieldType.Range(
+        ends.equals("date")
+            ? type(ends, options)
+            : new FieldType.Numeric(NumberKind.valueOf(ends.toUpperCase(Locale.ROOT)), true));
   }
 
   /** Searches are exact, so the options that tune OpenSearch's approximations change nothing. */
@@ -221,7 +308,7 @@ final class MappingParser {
   }
 
   private FieldType text(Options options) {
-    options.allowOnly("norms", "true");
+    boolean norms = options.flag("norms", true) || novel("norms", false);
     if (!options.text("index_options", "").equals("offsets")) {
       options.allowOnly("index_options", "positions");
     }
@@ -241,12 +328,13 @@ final class MappingParser {
     int gap =
         options.integer("position_increment_gap", LuceneLayout.GAP_BETWEEN_VALUES, 0, WIDEST_GAP);
     if (search != null) {
-      return new FieldType.Text(index, analyzers.searchAnalyzer(search), gap);
+      return new FieldType.Text(index, analyzers.searchAnalyzer(search), gap, norms);
     }
     return new FieldType.Text(
         index,
         Analyzers.forQueries(named != null ? index : analyzers.definedOr("default_search", index)),
-        gap);
+        gap,
+        norms);
   }
 
   private void checkCopies(Mapped entry) {

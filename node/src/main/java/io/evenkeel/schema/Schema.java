@@ -77,6 +77,9 @@ public final class Schema {
   private final Map<String, Mapped> byPath;
   private final Mapped.Branch root;
   private final List<Mapped.Leaf> leaves;
+  private final List<Glob> unshown;
+  private final DynamicTemplates templates;
+  private final @Nullable String novelty;
   private final boolean hasCompletions;
   private final int mostNestedObjects;
   private final int resultWindow;
@@ -105,6 +108,9 @@ public final class Schema {
     definition = whole.definition;
     analyzers = whole.analyzers;
     root = whole.root;
+    unshown = whole.unshown;
+    templates = whole.templates;
+    novelty = whole.novelty;
     hasCompletions = whole.hasCompletions;
     mostNestedObjects = whole.mostNestedObjects;
     resultWindow = whole.resultWindow;
@@ -169,6 +175,9 @@ public final class Schema {
     var parser = new MappingParser(analyzers, definition.path("added"));
     var sorted = parser.parse(definition.path("mappings"));
     MappingMerge.checkCount(sorted.size() - 1);
+    unshown = parser.unshown();
+    templates = parser.templates();
+    novelty = parser.novelty();
     byPath = new HashMap<>(sorted);
     root = (Mapped.Branch) requireNonNull(byPath.get(""));
     leaves =
@@ -433,6 +442,28 @@ public final class Schema {
     }
   }
 
+  DynamicTemplates templates() {
+    return templates;
+  }
+
+  /** The fields that are stored, and left out wherever a source is shown. */
+  public List<Glob> unshown() {
+    return unshown;
+  }
+
+  /** Whether it is a text whose length has no say in its score. */
+  public boolean lacksNorms(String path) {
+    return novelty != null // Which spares most searches the look-up.
+        && byPath.get(path) instanceof Mapped.Leaf leaf
+        && leaf.type() instanceof FieldType.Text text
+        && !text.norms();
+  }
+
+  /** A type or option in it that nodes of feature level 16 cannot read, if it has one. */
+  public @Nullable String novelty() {
+    return novelty == null && next != null ? next.novelty : novelty;
+  }
+
   boolean detectsDates() {
     return definition.path("mappings").path("date_detection").asBoolean(true);
   }
@@ -454,6 +485,7 @@ public final class Schema {
   public JsonNode mappings() {
     ObjectNode mappings = StrictJson.stored(definition.get("mappings").toString());
     if (byPath.size() < whole.byPath.size()) {
+      mappings.remove(List.of(DynamicTemplates.KEY, "_source")); // They may name hidden fields.
       HiddenFields.removeFrom(mappings, "", this::has);
     }
     return mappings;

@@ -13,7 +13,7 @@ public final class TrialReading {
    * Throws a 400 that names any value which does not fit. Only a write must obey {@code strict}.
    */
   public TrialReading(Schema edition, byte[] source, int mappingVersion, boolean isWrite) {
-    var dynamic = new DynamicFields(edition.detectsDates());
+    var dynamic = new DynamicFields(edition);
     values =
         edition.read(
             source,

@@ -60,6 +60,7 @@ interface ValueSink {
       case FieldType.Geo _ -> point(path, GeoPoint.parse(value, field.ignoreMalformed()));
       case FieldType.Feature type -> number(path, type.stored(value));
       case FieldType.Vector type -> vector(path, type.read(value));
+      case FieldType.Range type -> type.read(path, value, this);
       case FieldType.Completion type -> Suggestion.read(path, type, value, this);
     }
   }

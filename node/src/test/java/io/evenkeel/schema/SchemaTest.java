@@ -108,7 +108,7 @@ class SchemaTest {
           {'mappings':{'properties':{'a':{'type':'text','copy_to':'b'}}}}       | [b]
           {'mappings':{'properties':{'a':{'type':'date','format':'week'}}}}     | [week]
           {'mappings':{'properties':{'a':{'type':'long','null_value':'x'}}}}    | not a number
-          {'mappings':{'dynamic_templates':[]}}                                 | [dynamic_templates]
+          {'mappings':{'dynamic_date_formats':[]}}                                 | [dynamic_date_formats]
           {'settings':{'index':{'default_pipeline':'tidy' }}}                   | [index.default_pipeline]
           {'settings':{'analysis':{'filter':{'f':{'type':'phonetic'}}}}}         | [phonetic]
           {'settings':{'analysis':{'normalizer':{'n':{'filter':'kstem'}}}}}     | [kstem]

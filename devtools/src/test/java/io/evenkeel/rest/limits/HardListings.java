@@ -63,6 +63,15 @@ final class HardListings {
         List.of("byte", "short", "integer", "long", "float", "double", "half_float", "date")) {
       all.put("field " + type, field("'" + type + "'", digits));
     }
+    for (String ends : List.of("integer", "long", "float", "double", "date")) {
+      all.put(
+          "field " + ends + "_range",
+          field("'" + ends + "_range'", "[" + list(10_000, "{'gt':1}") + "]"));
+    }
+    all.put("field ip", field("'ip'", "[" + list(160_000, "'::1'") + "]"));
+    all.put(
+        "field search_as_you_type",
+        field("'search_as_you_type','max_shingle_size':4", "'" + words(50_000, "a#") + "'"));
     all.put("field scaled_float", field("'scaled_float','scaling_factor':10", digits));
     all.put("field text", field("'text'", "'" + words(250_000, "w#") + "'"));
     all.put("field keyword", field("'keyword'", "[" + list(200_000, "'#'") + "]"));

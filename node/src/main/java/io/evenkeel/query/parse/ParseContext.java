@@ -72,7 +72,8 @@ public final class ParseContext {
     this.schema = schema;
     this.nesting = new Nesting(schema);
     this.weights =
-        new Weights(statistics, this::countAutomaton, this::refuseInWrite, automata, expansions);
+        new Weights(
+            schema, statistics, this::countAutomaton, this::refuseInWrite, automata, expansions);
     this.clock = new SearchClock(nowMillis);
   }
 
@@ -163,7 +164,7 @@ public final class ParseContext {
 
   /** What explains the scores of a query that was parsed here. */
   public Explainer explainer(Node query) {
-    return weights.explainer(query, schema);
+    return weights.explainer(query);
   }
 
   /** A field to search, or null if it is not mapped, in which case nothing matches. */

@@ -24,37 +24,44 @@ final class RangeQueries {
   static Node parse(ParseContext context, String path, Options options) {
     Bound lower = bound(context, options, "gt", "from", "include_lower");
     Bound upper = bound(context, options, "lt", "to", "include_upper");
-    options.allowOnly("relation", "intersects");
     Mapped.Leaf field = context.searchable(path);
+    FieldType ends =
+        field == null
+            ? null
+            : field.type() instanceof FieldType.Range range ? range.ends() : field.type();
+    boolean ofSpans = field == null || field.type() instanceof FieldType.Range;
+    if (!ofSpans) {
+      options.allowOnly("relation", "intersects");
+    }
+    Spans.Relation relation = options.choice("relation", Spans.Relation.INTERSECTS);
     DateMath dates =
         context.dates(
-            field != null && field.type() instanceof FieldType.Date date
-                ? date.format()
-                : DateFormat.DEFAULT,
-            options);
-    if (field == null) {
+            ends instanceof FieldType.Date date ? date.format() : DateFormat.DEFAULT, options);
+    if (field == null || ends == null) {
       return Node.NONE;
     }
     if (lower.value() == null && upper.value() == null) {
       return new ValueQueries(context).exists(path);
     }
-    return switch (field.type()) {
-      case FieldType.Bool _ -> booleans(field, lower, upper);
-      case FieldType.Text _, FieldType.Keyword _ ->
-          context
-              .automata()
-              .count(
-                  new Node.TermRange(
-                      path,
-                      term(field, lower),
-                      lower.included(),
-                      term(field, upper),
-                      upper.included()));
-      case FieldType.Numeric type ->
-          numbers(path, lower, upper, (value, up) -> number(type, value, !up));
-      case FieldType.Date _ -> numbers(path, lower, upper, dates::parse);
-      default -> throw ValueQueries.needsItsOwnQuery(field);
-    };
+    Node matching =
+        switch (ends) {
+          case FieldType.Bool _ -> booleans(field, lower, upper);
+          case FieldType.Text _, FieldType.Keyword _, FieldType.Ip _ ->
+              context
+                  .automata()
+                  .count(
+                      new Node.TermRange(
+                          path,
+                          term(field, lower),
+                          lower.included(),
+                          term(field, upper),
+                          upper.included()));
+          case FieldType.Numeric type ->
+              numbers(path, lower, upper, (value, up) -> number(type, value, !up));
+          case FieldType.Date _ -> numbers(path, lower, upper, dates::parse);
+          default -> throw ValueQueries.needsItsOwnQuery(field);
+        };
+    return ofSpans ? Spans.related(matching, relation) : matching;
   }
 
   private static Bound bound(

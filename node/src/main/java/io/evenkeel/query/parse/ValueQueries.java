@@ -13,6 +13,7 @@ import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.DateMath;
+import io.evenkeel.schema.value.IpBlock;
 import io.evenkeel.schema.value.NumberKind;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -109,6 +110,8 @@ final class ValueQueries {
       return ids(values);
     }
     return switch (field.type()) {
+      case FieldType.Ip _ -> addresses(field.path(), values);
+      case FieldType.Range _ -> Spans.holdingAny(context, field.path(), values);
       case FieldType.Text _, FieldType.Exact _ ->
           Nodes.termSet(field.path(), Lists.map(values, value -> termOf(field, value)));
       case FieldType.Numeric type -> numbers(field.path(), type, values);
@@ -137,6 +140,25 @@ final class ValueQueries {
       case 1 -> new Node.NumberRange(path, stored.getFirst(), stored.getFirst());
       default -> new Node.NumberSet(path, stored);
     };
+  }
+
+  private Node addresses(String path, List<String> values) {
+    List<String> single = new ArrayList<>();
+    List<Node> choices = new ArrayList<>();
+    for (String value : values) {
+      IpBlock block = IpBlock.of(value);
+      if (block.first().equals(block.last())) {
+        single.add(block.first());
+      } else {
+        context.countClause();
+        choices.add(
+            context
+                .automata()
+                .count(new Node.TermRange(path, block.first(), true, block.last(), true)));
+      }
+    }
+    choices.add(Nodes.termSet(path, single));
+    return Nodes.anyOf(choices);
   }
 
   /** A date without a time stands for its whole day. */
@@ -170,7 +192,7 @@ final class ValueQueries {
   }
 
   private static Node exists(Mapped.Leaf field) {
-    return field.type() instanceof FieldType.Completion
+    return field.type() instanceof FieldType.Completion || field.type() instanceof FieldType.Range
         ? Nodes.nested(List.of(field.path()), Node.ALL, Node.Nested.Mode.NONE)
         : new Node.Exists(field.path());
   }

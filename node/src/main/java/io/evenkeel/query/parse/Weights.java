@@ -31,6 +31,10 @@ final class Weights {
 
   private static final int COMPLETIONS_WEIGHED = 50;
 
+  /** Beside so long an average, every text is equally short. */
+  private static final float ENDLESS = 1e12f;
+
+  private final Schema schema;
   private final TermStatistics statistics;
   private final Runnable countAutomaton;
   private final Consumer<String> refuseInWrite;
@@ -42,6 +46,7 @@ final class Weights {
   private Map<List<String>, Long> blendedFreqs = Map.of();
 
   Weights(
+      Schema schema,
       TermStatistics statistics,
       Runnable countAutomaton,
       Consumer<String> refuseInWrite,
@@ -52,6 +57,7 @@ final class Weights {
     this.automata = automata;
     this.countAutomaton = countAutomaton;
     this.statistics = statistics;
+    this.schema = schema;
   }
 
   /** Whether the statistics decide which terms match, as in {@code more_like_this}. */
@@ -86,7 +92,7 @@ final class Weights {
   }
 
   /** What explains a query that was weighed here. */
-  Explainer explainer(Node query, Schema schema) {
+  Explainer explainer(Node query) {
     return new Explainer(
         query,
         schema,
@@ -290,6 +296,9 @@ final class Weights {
   }
 
   private float averageLength(String field) {
+    if (schema.lacksNorms(field)) {
+      return ENDLESS;
+    }
     long docCount = read().docCount(field);
     return docCount == 0
         ? 1

@@ -209,6 +209,7 @@ public final class HitFields {
 
   private static Stream<?> printed(Wanted each, List<JsonNode> all) {
     if (each.field.type() instanceof FieldType.Vector
+        || each.field.type() instanceof FieldType.Range
         || each.field.type() instanceof FieldType.Completion) {
       return all.stream().flatMap(given -> StrictJson.oneOrMany(given).stream());
     }
@@ -266,10 +267,10 @@ public final class HitFields {
   private static Comparable<?> value(Mapped.Leaf field, JsonNode given, Form form) {
     boolean asIndexed = form == Form.DOCVALUE_FIELDS;
     return switch (field.type()) {
-      case FieldType.Vector _, FieldType.Completion _ ->
+      case FieldType.Vector _, FieldType.Range _, FieldType.Completion _ ->
           throw new IllegalStateException("its values are shown as they were given");
       case FieldType.Feature _ -> NumberKind.decimal(given).floatValue();
-      case FieldType.Text _ -> Surrogates.mended(given.asText());
+      case FieldType.Text _, FieldType.Ip _ -> Surrogates.mended(given.asText());
       case FieldType.Bool type -> Boolean.valueOf(type.term(given.asText()));
       case FieldType.Keyword type -> type.term(given.asText());
       case FieldType.Date type -> type.format().parse(given.asText());

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Excerpt;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,14 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
     var globs = new Glob[patterns.size()];
     Arrays.setAll(globs, i -> new Glob(patterns.get(i)));
     return List.of(globs);
+  }
+
+  /** This one, also leaving out what the mapping's {@code _source.excludes} does. */
+  public SourceFilter under(Schema schema) {
+    return schema.unshown().isEmpty() || !enabled
+        ? this
+        : new SourceFilter(
+            true, includes, Stream.concat(excludes.stream(), schema.unshown().stream()).toList());
   }
 
   /** The JSON to show of a stored source. Values that are kept are copied byte for byte. */

@@ -14,7 +14,7 @@ import org.apache.lucene.util.Version;
 public final class RootEndpoint {
   static final String CLUSTER_NAME = "evenkeel";
 
-  private static final String API_VERSION = "3.0.0";
+  static final String API_VERSION = "3.0.0";
 
   private RootEndpoint() {}
 

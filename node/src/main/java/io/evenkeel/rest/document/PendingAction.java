@@ -138,7 +138,9 @@ final class PendingAction {
   }
 
   private byte @Nullable [] show(byte @Nullable [] listing) {
-    return listing != null && shown != null && shown.enabled() ? shown.apply(listing) : null;
+    return listing != null && shown != null && shown.enabled()
+        ? shown.under(index().schema()).apply(listing)
+        : null;
   }
 
   /** Listings are spliced into responses as they are, so they must be UTF-8 with no mark. */

@@ -20,6 +20,7 @@ import io.evenkeel.rest.index.Fence;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
@@ -147,8 +148,20 @@ public final class ReadEndpoints {
                   ? read
                   : read.thenApplyAsync(
                       found -> shown(index, found), Platform.threads(Thread::startVirtualThread)))
-              .thenApply(results -> new Read(index.name(), results));
+              .thenApply(results -> new Read(index.name(), underMapping(index, results)));
         });
+  }
+
+  private static List<ReadResult> underMapping(OpenIndex index, List<ReadResult> results) {
+    SourceFilter shown = SourceFilter.ALL.under(index.schema());
+    return shown.equals(SourceFilter.ALL)
+        ? results
+        : Lists.map(
+            results,
+            each ->
+                each instanceof ReadResult.Found(Listing listing)
+                    ? new ReadResult.Found(listing.cutTo(shown))
+                    : each);
   }
 
   private List<ReadResult> shown(OpenIndex index, List<ReadResult> found) {

@@ -23,6 +23,8 @@ record Proposals(int featureLevel) {
   /** A node of an earlier level ends when it meets a {@linkplain Schema#isFlawed flaw}. */
   private static final int FLAWS_LEVEL = 16;
 
+  private static final int NOVELTIES_LEVEL = 17;
+
   void check(Command.ChangeIndexes change, List<IndexInfo> before) {
     List<String> created =
         change.created() == null ? List.of() : List.of(change.created().definition());
@@ -56,6 +58,9 @@ record Proposals(int featureLevel) {
     }
     Schema schema = Schema.parse(definition);
     refuse(schema.problem());
+    if (schema.novelty() != null && featureLevel < NOVELTIES_LEVEL) {
+      refuse("a mapping can have [" + schema.novelty() + "] only once every node is upgraded");
+    }
     if (replaced == null && schema.isFlawed() && featureLevel < FLAWS_LEVEL) {
       refuse("a [null_value] of this mapping can be restored only once every node is upgraded");
     }

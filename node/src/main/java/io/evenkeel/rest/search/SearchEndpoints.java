@@ -42,9 +42,15 @@ public final class SearchEndpoints {
 
   private final Searcher searcher;
   private final SearchLog log;
-  private final RecentSearches recent = new RecentSearches();
+  private final RecentSearches recent;
 
   public SearchEndpoints(Searcher searcher, SearchLog log) {
+    this(searcher, log, new RecentSearches());
+  }
+
+  /** All users' may share {@code recent}: it goes by the schema, and a scoped user has its own. */
+  public SearchEndpoints(Searcher searcher, SearchLog log, RecentSearches recent) {
+    this.recent = recent;
     this.searcher = searcher;
     this.log = log;
   }

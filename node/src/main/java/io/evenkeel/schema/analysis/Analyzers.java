@@ -77,6 +77,7 @@ public final class Analyzers {
 
   private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>();
   private final Map<String, Analyzer> normalizers = new HashMap<>(Map.of("lowercase", LOWERCASE));
+  private final Map<Shingles.Of, Analyzer> shingled = new ConcurrentHashMap<>();
   private LongSupplier bytes = () -> 0;
 
   private Analyzers(JsonNode settings, AnalysisVersion version, boolean stored) {
@@ -227,6 +228,11 @@ public final class Analyzers {
   /** The form of an analyzer that reads queries, which is itself for all but {@code jobs}. */
   public static Analyzer forQueries(Analyzer analyzer) {
     return JobsAnalyzer.forQueries(analyzer);
+  }
+
+  /** One of these analyzers, giving only runs of that many of its words. */
+  public Analyzer shingled(Analyzer words, int size) {
+    return shingled.computeIfAbsent(new Shingles.Of(words, size), Shingles::new);
   }
 
   /** The analyzer called {@code name} if the index defines one, else the fallback. */

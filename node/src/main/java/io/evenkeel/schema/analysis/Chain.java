@@ -55,7 +55,7 @@ final class Chain extends Analyzer {
    * Each filter's buffers grow to fit the longest word that it has met, and no budget counts them
    * afterwards. Lucene would keep them for every thread, even one that has ended.
    */
-  private static final class WeakReuse extends ReuseStrategy {
+  static final class WeakReuse extends ReuseStrategy {
     @Override
     public @Nullable TokenStreamComponents getReusableComponents(Analyzer analyzer, String field) {
       return getStoredValue(analyzer) instanceof WeakReference<?> kept

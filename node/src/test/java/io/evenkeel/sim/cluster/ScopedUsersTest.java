@@ -77,6 +77,18 @@ class ScopedUsersTest {
       {'query': {'function_score': {'query': {'ids': {'values': ['b1']}}, 'field_value_factor': {'field': 'bid'}, 'min_score': 2}}}
       {'aggs': {'g': {'global': {}, 'aggs': {'f': {'filter': {'function_score': {'field_value_factor': {'field': 'bid'}, 'min_score': 2}}}}}}}
       {'query': {'function_score': {'field_value_factor': {'field': 'pay.secret', 'missing': 1}}}}
+      {'query': {'script': {'script': 'doc[`pay.secret`].value > 1'}}}
+      {'query': {'script': {'script': 'doc[`tier`].size() > 0'}}}
+      {'query': {'script': {'script': '1 / (doc[`bid`].value + 1) >= 0'}}}
+      {'query': {'bool': {'must_not': {'script': {'script': '1 / (doc[`bid`].value + 1) > 0'}}}}}
+      {'query': {'bool': {'filter': [{'ids': {'values': ['b1']}}, {'script': {'script': '1 / (doc[`bid`].value + 1) > 0'}}]}}}
+      {'query': {'bool': {'should': [{'term': {'city': 'c0'}}, {'script': {'script': '1 / (doc[`bid`].value + 1) > 0'}}]}}}
+      {'query': {'nested': {'path': 'shifts', 'query': {'script': {'script': '1 / (doc[`shifts.day`].value == `b` ? 0 : 1) > 0'}}}}}
+      {'query': {'script_score': {'query': {'match_all': {}}, 'script': 'doc[`bid`].value', 'min_score': 2}}}
+      {'aggs': {'g': {'global': {}, 'aggs': {'f': {'filter': {'script': {'script': '1 / (doc[`bid`].value + 1) > 0'}}}}}}}
+      {'post_filter': {'script': {'script': '1 / (doc[`bid`].value + 1) >= 0'}}}
+      {'sort': {'_script': {'type': 'number', 'script': '10 / (doc[`bid`].value + 1)'}}}
+      {'sort': {'_script': {'type': 'number', 'script': 'doc[`pay.secret`].value'}}}
       {'sort': ['pay.secret']}
       {'sort': [{'tier': {'unmapped_type': 'keyword'}}, 'bid']}
       {'collapse': {'field': 'city', 'inner_hits': {'name': 'i', 'sort': ['bid']}}, 'sort': ['bid']}
@@ -119,6 +131,8 @@ class ScopedUsersTest {
                   "POST /_msearch {'index': '@'}\n{'size': 100}\n",
                   "POST /@/_analyze {'field': 'notes.raw', 'text': 'A B'}",
                   "GET /@/_mapping",
+                  "GET /@/_field_caps?fields=*",
+                  "GET /_resolve/index/@,oth*",
                   "GET /@/_alias")
               .forEach(this::same);
           assertThat(ok(ACME, "GET /mixed/_count").path("count").asInt()).isEqualTo(4);
@@ -171,9 +185,9 @@ class ScopedUsersTest {
           assertThat(String.join(" ", open))
               .isEqualTo(
                   "alias_exists analyze bulk cancel_task clear_scroll count create delete"
-                      + " delete_by_query exists explain export get get_alias get_index get_mapping"
+                      + " delete_by_query exists explain export field_caps get get_alias get_index get_mapping"
                       + " get_settings get_source get_task index index_exists info list_tasks mget"
-                      + " msearch refresh reindex scroll search update update_by_query");
+                      + " msearch refresh reindex resolve_index scroll search update update_by_query");
         });
   }
 
@@ -200,6 +214,8 @@ class ScopedUsersTest {
                   "POST /mixed/_update/a1 {'doc': {'pay.secret': 1}}",
                   "POST /mixed/_update/a1 {'doc': {'pay': [{'secret': 1}]}}",
                   "POST /mixed/_update/a1 {'doc': {'shifts': []}}",
+                  "POST /mixed/_update/b1 {'script': 'ctx.op = `delete`'}",
+                  "POST /mixed/_update_by_query {'script': 'ctx._source.employer = `birch`'}",
                   "GET /mixed/_export")
               .forEach(request -> refused(ACME, request));
           assertThat(all()).isEqualTo(before);
@@ -246,6 +262,14 @@ class ScopedUsersTest {
           ok(
               ACME,
               "POST /_reindex?refresh=true {'source': {'index': 'mixed'}, 'dest': {'index': 'alone'}}");
+          assertThat(ok(ACME, "GET /mixed/_search").toString()).doesNotContain("secret");
+          ok(
+              ACME,
+              "POST /mixed/_update/a2?refresh=true {'script': 'ctx._source.city = ctx._source.notes'}");
+          ok(
+              ACME,
+              "POST /mixed/_update_by_query?refresh=true {'script': 'ctx._source.title = ctx._source.notes'}");
+          assertThat(ok(ACME, "GET /mixed/_search").toString()).doesNotContain("secret", "nurse");
           assertThat(ok(Caller.LOCAL, "GET /alone/_search").toString())
               .doesNotContain("secret", "birch");
           assertThat(ok(user(null, HIDDEN, "mixed"), "GET /mixed/_export").toString())
@@ -420,6 +444,9 @@ class ScopedUsersTest {
   }
 
   private void same(String request) {
+    for (int i = 0; i < 3; i++) { // So that any cache has the admin's plan and answer.
+      var _ = send(0, Caller.LOCAL, request.replace("@", "mixed")).get();
+    }
     assertThat(seen(request, "mixed")).as(request).isEqualTo(seen(request, "alone"));
   }
 
@@ -440,8 +467,9 @@ class ScopedUsersTest {
     return run.ok(caller, request);
   }
 
+  /** A backtick stands for a script's quote. */
   private Supplier<Answer> send(int router, Caller caller, String request) {
-    return run.send(router, caller, request);
+    return run.send(router, caller, request.replace("`", "\\u0027"));
   }
 
   private static Caller user(@Nullable String filter, List<String> hidden, String... indexes) {

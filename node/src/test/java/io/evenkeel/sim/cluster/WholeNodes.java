@@ -114,7 +114,7 @@ final class WholeNodes implements AutoCloseable {
     var memory = new MemoryBudget(256 << 20);
     var host =
         new RouterApi.Host(
-            node.threads(), node, node.network(), node.calls(), process.maps, memory);
+            node.threads(), node, node.network(), node.calls(), process.maps, memory, 9200);
     var api =
         RouterApi.start(
             config, process.toString(), host, new Departure(node), storage(), clockOf(node));
