@@ -81,7 +81,7 @@ final class Indexer implements AutoCloseable {
   private long retryAtNanos;
   private volatile int failures;
   private boolean startsCold;
-  private boolean startsNeeded;
+  private volatile boolean startsNeeded;
 
   Indexer(
       Edition edition,
@@ -90,7 +90,7 @@ final class Indexer implements AutoCloseable {
       IndexingLag lag,
       Consumer<Snapshot> publisher,
       Supplier<Snapshot> published) {
-    rehearsal = new KernelWarmUp(published, () -> closed || isSearched());
+    rehearsal = new KernelWarmUp(published, () -> closed || startsNeeded || isSearched());
     this.parts = parts;
     this.edition = edition;
     this.backlog = backlog;
@@ -281,8 +281,9 @@ final class Indexer implements AutoCloseable {
   }
 
   private void publishIfChanged(StoreFollower current) {
-    // Once it has been needed, it never steps back.
-    startsNeeded |= rehearsal.isRunning() && !isCovered();
+    if (rehearsal.isRunning() && !isCovered()) {
+      startsNeeded = true; // The rehearsal would take half of the core that reconciling needs.
+    }
     current.withhold(startsCold && !startsNeeded && rehearsal.isRunning());
     if (current.takeChanged()) {
       Snapshot snapshot = current.snapshot();
@@ -296,12 +297,12 @@ final class Indexer implements AutoCloseable {
     }
   }
 
-  /** Whether others answer for all of this server's groups, so that no search waits for it. */
+  /** Whether others answer for all of this server's groups, so that no request waits for it. */
   private boolean isCovered() {
     ClusterMap map = parts.maps().current();
     return backlog.groups().stream()
         .filter(group -> group < map.groups().size())
-        .noneMatch(group -> map.serving(map.group(group)).isEmpty());
+        .allMatch(group -> map.serving(map.group(group)).size() >= 2);
   }
 
   private void publishNothing() {

@@ -3,6 +3,7 @@ package io.evenkeel.index;
 import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Parallel;
@@ -265,9 +266,23 @@ final class StoreFollower implements AutoCloseable {
               group -> isWaiting(group) && !backlog.isUnborn(group) && group < map.groups().size())
           .filter(
               group -> reconciling.keySet().stream().noneMatch(other -> areKin(group, other, map)))
-          .max(Comparator.comparing(this::isResuming)) // The quick ones first.
+          .min(
+              Comparator.<Integer, Boolean>comparing(
+                      group -> !isResuming(group)) // Quick ones first.
+                  .thenComparing(map::group, byNeed(self, map)))
           .ifPresent(group -> begin(group, map));
     }
+  }
+
+  /**
+   * The groups with the fewest running copies come first. Among those, each member begins with
+   * others than its peers do. So when all servers start together, every group has one copy after a
+   * third of the work, and not after all of it.
+   */
+  static Comparator<Group> byNeed(int self, ClusterMap map) {
+    return Comparator.<Group>comparingInt(group -> map.serving(group).size())
+        .thenComparingInt(
+            group -> group.members().indexOf(self) & Integer.MAX_VALUE); // -1 is last.
   }
 
   /** Whether one of two groups was split from the other, however long ago. */

@@ -9,6 +9,7 @@ import io.evenkeel.http.HttpWarmUp;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.rest.Coordination;
@@ -129,6 +130,11 @@ public final class DressRehearsal {
     return false;
   }
 
+  /** Until then the servers need their cores to open their indexes. */
+  private boolean takesWrites() {
+    return Health.of(coordination.map(), 0).unwritableGroups() == 0;
+  }
+
   private boolean hasClients(long clientsBefore) {
     return clients.total() - clientsBefore > FEW_SEARCHES;
   }
@@ -150,7 +156,7 @@ public final class DressRehearsal {
                           Runnable::run))
               .exceptionally(_ -> null)
               .join();
-      if (result != null && result.missing().isEmpty()) {
+      if (result != null && result.missing().isEmpty() && takesWrites()) {
         return result;
       }
       Thread.sleep(RETRY);
