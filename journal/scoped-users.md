@@ -14,4 +14,8 @@ A partner's write key could delete every employer's listings, and no log named i
 
 `ScopedUsersTest` puts one employer's listings in two indexes, alone and among others with secret fields, and requires equal answers to some 70 requests.
 
+**A wrong guess.** We took any query for a good filter. The kernel runs whatever can fail last, so a filter with a script ran after the user's own function, whose error quoted another listing's value. Such filters are now refused.
+
+**Cost**, on three busy cores with three servers, against an unscoped user: a bulk of 2,000 new listings took 0.8 s for 0.5 s, replacing them 3.4 s for 2.6 s, a get 1.4 ms for 1.3 ms, and an `_mget` of 2,000 138 ms for 59 ms. Searches did not differ.
+
 **Still shared.** Ids, `_seq_no`, and time. An export's cursors are hashes of all ids, so it is closed under a filter.

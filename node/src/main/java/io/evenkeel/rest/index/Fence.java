@@ -129,6 +129,10 @@ public final class Fence {
     if (last == null || last.atMillis != now) {
       try {
         last = new Parsed(parse(whole.name(), whole.schema(), filter, now), now);
+        if (Nodes.mayFail(last.filter)) {
+          // Such parts run last, so the user's own could run first, and fail on others' values.
+          throw ApiException.badRequest("it has a script, or a function of a field's value");
+        }
       } catch (ApiException e) {
         if (!warned) { // The reason may name a hidden field, so only the log has it.
           warned = true;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -184,6 +185,16 @@ class LateChangesTest {
               MOVE.formatted("b", "a"));
           made(holdup, settings, "PUT /a/_alias/other", "PUT /c");
           made(holdup, "PUT /*/_settings {'max_result_window': 50}", "PUT /b/_alias/other");
+        });
+  }
+
+  @Test
+  @KnownBug(value = "waiting-deletion-takes-later-writes", failsAt = "the later write")
+  void aDeletionThatWaitsTakesNoLaterWrite() {
+    play(
+        () -> {
+          race(Holdup.CUT_OFF, "DELETE /a", "PUT /a/_doc/1 {}");
+          assertThat(send(1, "GET /a/_doc/1").get().status()).as("the later write").isEqualTo(200);
         });
   }
 

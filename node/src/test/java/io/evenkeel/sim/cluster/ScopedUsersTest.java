@@ -21,6 +21,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The index {@code mixed} has two employers' listings, with secrets. The index {@code alone} has
@@ -44,6 +46,9 @@ class ScopedUsersTest {
   private static final List<String> HIDDEN = List.of("notes", "tier", "*.secret");
   private static final Caller ACME =
       user("{'term': {'employer': 'acme'}}", HIDDEN, "mixed", "alone", "copy");
+
+  private static final String FAILS_ON_ANOTHERS =
+      "{'bool': {'filter': [{'ids': {'values': ['b1']}}, {'script': {'script': '1 / (doc.bid.value + 1) > 0'}}]}}";
 
   private static final String SEARCHES =
       """
@@ -89,6 +94,15 @@ class ScopedUsersTest {
       {'post_filter': {'script': {'script': '1 / (doc[`bid`].value + 1) >= 0'}}}
       {'sort': {'_script': {'type': 'number', 'script': '10 / (doc[`bid`].value + 1)'}}}
       {'sort': {'_script': {'type': 'number', 'script': 'doc[`pay.secret`].value'}}}
+      {'query': {'bool': {'should': [FAILS, {'ids': {'values': ['a1']}}]}}}
+      {'query': {'dis_max': {'queries': [FAILS, {'ids': {'values': ['a1']}}]}}}
+      {'query': {'bool': {'must_not': FAILS}}}
+      {'query': {'function_score': {'query': FAILS, 'weight': 2}}}
+      {'query': {'function_score': {'functions': [{'filter': FAILS, 'weight': 2}], 'min_score': 2}}}
+      {'query': {'bool': {'must': {'match_all': {}}, 'should': FAILS}}}
+      {'query': {'boosting': {'positive': {'match_all': {}}, 'negative': FAILS, 'negative_boost': 0.5}}}
+      {'query': {'knn': {'near': {'vector': [0, 0], 'k': 2, 'filter': FAILS}}}}
+      {'aggs': {'g': {'global': {}, 'aggs': {'f': {'filter': FAILS}}}}}
       {'sort': ['pay.secret']}
       {'sort': [{'tier': {'unmapped_type': 'keyword'}}, 'bid']}
       {'collapse': {'field': 'city', 'inner_hits': {'name': 'i', 'sort': ['bid']}}, 'sort': ['bid']}
@@ -107,9 +121,11 @@ class ScopedUsersTest {
       {'suggest': {'s': {'text': 'secret', 'term': {'field': 'notes'}}}}
       {'suggest': {'s': {'prefix': 'n', 'completion': {'field': 'title.typed'}}}}
       {'suggest': {'s': {'prefix': 'n', 'completion': {'field': 'hint', 'contexts': {'t': ['gold']}}}}}
-      """;
+      """
+          .replace("FAILS", FAILS_ON_ANOTHERS);
 
   private BackupScript run;
+  private Caller searcher = ACME;
 
   @Test
   void noReadTellsOfOthersListingsOrHiddenFields() {
@@ -138,6 +154,23 @@ class ScopedUsersTest {
           assertThat(ok(ACME, "GET /mixed/_count").path("count").asInt()).isEqualTo(4);
           assertThat(ok(ACME, "GET /_count").path("count").asInt()).isEqualTo(8);
         });
+  }
+
+  /** A dear filter must still come before whatever can fail on a listing's values. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'bool': {'must_not': {'term': {'employer': 'birch'}}}}",
+        "{'match_phrase': {'title': {'query': 'night nurse', 'slop': 1}}}",
+        "{'wildcard': {'employer': '*cm*'}}",
+        "{'range': {'bid': {'gt': 0}}}",
+        "{'nested': {'path': 'shifts', 'query': {'prefix': {'shifts.day': 'd'}}}}",
+        "{'function_score': {'query': {'term': {'employer': 'acme'}}, 'weight': 2, 'min_score': 1}}",
+        "{'bool': {'should': [{'wildcard': {'employer': '*cm*'}}, {'match_phrase': {'title': {'query': 'night nurse', 'slop': 1}}}]}}"
+      })
+  void norUnderAnyKindOfFilter(String filter) {
+    searcher = user(filter, HIDDEN, "mixed", "alone");
+    play(() -> SEARCHES.lines().forEach(body -> same("POST /@/_search " + body)));
   }
 
   @Test
@@ -294,6 +327,9 @@ class ScopedUsersTest {
               .isEqualTo(4);
           assertThat(ok(Caller.LOCAL, "GET /mixed/_count").path("count").asInt()).isEqualTo(12);
           refused(user("{'nonsense': {}}", List.of(), "mixed"), "GET /mixed/_count");
+          refused(
+              user("{'script': {'script': 'doc.bid.value > 0'}}", List.of(), "mixed"),
+              "GET /mixed/_count");
         });
   }
 
@@ -451,7 +487,7 @@ class ScopedUsersTest {
   }
 
   private String seen(String request, String index) {
-    Answer answer = send(0, ACME, request.replace("@", index)).get();
+    Answer answer = send(0, searcher, request.replace("@", index)).get();
     for (String varying : List.of("took", "_seq_no")) {
       answer.json().findParents(varying).forEach(parent -> ((ObjectNode) parent).remove(varying));
     }
