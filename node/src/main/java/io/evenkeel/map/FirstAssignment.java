@@ -21,7 +21,7 @@ public final class FirstAssignment {
    */
   public static Command.LayOut initial(
       ClusterMap map, int groups, int groupSize, RandomGenerator random) {
-    var chooser = new MemberChooser(map, groups * groupSize, random);
+    var chooser = new MemberChooser(map, new Trios(map, groups, groupSize), random);
     var layout = new ArrayList<List<Integer>>();
     while (layout.size() < groups) {
       var members = new ArrayList<Integer>();

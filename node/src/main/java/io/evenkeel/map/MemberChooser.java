@@ -31,14 +31,12 @@ public final class MemberChooser {
 
   /** Chooses among the map's servers that are up, counting the groups that they are members of. */
   public MemberChooser(ClusterMap map, RandomGenerator random) {
-    this(map, map.groups().stream().mapToInt(group -> group.members().size()).sum(), random);
+    this(map, Trios.of(map), random);
   }
 
-  /** The same, for groups that will have that many members between them. */
-  MemberChooser(ClusterMap map, int seats, RandomGenerator random) {
+  MemberChooser(ClusterMap map, Trios trios, RandomGenerator random) {
     this.map = map;
-    trios = new Trios(map, seats);
-    map.groups().forEach(group -> trios.count(List.of(), group.members()));
+    this.trios = trios;
     this.random = random;
     map.servers().stream().filter(s -> s.state() == ServerInfo.State.UP).forEach(candidates::add);
     Collections.shuffle(candidates, random);

@@ -1,5 +1,6 @@
 package io.evenkeel.map;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -23,6 +24,18 @@ public record MemberSwap(int group, int leaver, int partner, int joiner) {
     }
     List<Integer> next = replaced(members, out, in);
     return map.machinesOf(next) == next.size() && zonesOf(map, next) >= zonesOf(map, members);
+  }
+
+  /** What the coordinators must do to that map to make these swaps, in order. */
+  public static List<Command> commands(List<MemberSwap> swaps, ClusterMap map) {
+    List<List<Integer>> members =
+        new ArrayList<>(map.groups().stream().map(Group::members).toList());
+    swaps.forEach(swap -> swap.applyTo(members));
+    return map.groups().stream()
+        .filter(group -> !group.members().equals(members.get(group.id())))
+        .<Command>map(
+            group -> new Command.SetMembers(group.id(), group.members(), members.get(group.id())))
+        .toList();
   }
 
   public void applyTo(List<List<Integer>> members) {

@@ -2,6 +2,7 @@ package io.evenkeel.map;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
@@ -9,6 +10,8 @@ import java.util.stream.Stream;
 public final class Seats {
   /** A member's place in a group, and what is gained if the server takes it. */
   public record Seat(Group group, int leaver, int gain) {}
+
+  private static final int LEAST_GAIN = 2;
 
   private final ClusterMap map;
   private final Trios trios;
@@ -40,9 +43,41 @@ public final class Seats {
                     .map(leaver -> new Seat(group, leaver, gain(group, leaver, server))));
   }
 
+  /** The best exchange of one of the server's seats for one nearby, if any is worth two copies. */
+  public Optional<MemberSwap> bestSwap(int server) {
+    MemberSwap best = null;
+    int most = LEAST_GAIN - 1;
+    for (Seat to : near(server).toList()) {
+      for (Group from : groupsOf.get(server)) {
+        int gain = gain(server, from, to);
+        if (gain > most && mayReplace(from, server, to.leaver)) {
+          best = new MemberSwap(from.id(), server, to.group.id(), to.leaver);
+          most = gain;
+        }
+      }
+    }
+    return Optional.ofNullable(best);
+  }
+
+  /** A member of both groups keeps both partners. */
+  private static List<Integer> apart(Group group, int leaver, Group other) {
+    return group.members().stream()
+        .filter(member -> member != leaver && !other.members().contains(member))
+        .toList();
+  }
+
   private boolean mayReplace(Group group, int leaver, int joiner) {
     return mayLeave.test(group, leaver)
         && MemberSwap.mayReplace(map, group.members(), leaver, joiner);
+  }
+
+  private int gain(int server, Group from, Seat to) {
+    List<Integer> stayingHere = apart(from, server, to.group);
+    List<Integer> stayingThere = apart(to.group, to.leaver, from);
+    return trios.fit(server, stayingThere)
+        - trios.loss(to.leaver, stayingThere)
+        + trios.fit(to.leaver, stayingHere)
+        - trios.loss(server, stayingHere);
   }
 
   private int gain(Group group, int leaver, int joiner) {

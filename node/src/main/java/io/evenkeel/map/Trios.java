@@ -17,7 +17,7 @@ public final class Trios {
   /** In a cluster up to this size a server's groups can reach all others, and they should. */
   static final int MOST_SERVERS_WITHOUT = 24;
 
-  private static final int PER_SERVER = Integer.getInteger("evenkeel.trios", 3);
+  private static final int PER_SERVER = 3;
 
   /** For each server, the other members of each of its groups. */
   private final IntArrayList[] partners;
@@ -25,8 +25,12 @@ public final class Trios {
   /** How many groups a trio should have, or 0 if there are to be no trios. */
   private final int size;
 
-  /** It has counted no group yet. The groups will have that many members between them. */
-  Trios(ClusterMap map, int seats) {
+  /** How many members a group has besides any one. */
+  private final int others;
+
+  /** For that many groups of that size, of which it has counted none yet. */
+  Trios(ClusterMap map, int groups, int groupSize) {
+    others = groupSize - 1;
     partners = new IntArrayList[map.servers().size()];
     Arrays.setAll(partners, _ -> new IntArrayList());
     long staying =
@@ -37,7 +41,15 @@ public final class Trios {
     size =
         staying <= MOST_SERVERS_WITHOUT
             ? 0
-            : (int) Math.round((double) seats / staying / PER_SERVER);
+            : (int) Math.round((double) groups * groupSize / staying / PER_SERVER);
+  }
+
+  /** Those of the map's groups. */
+  public static Trios of(ClusterMap map) {
+    var trios =
+        new Trios(map, map.groups().size(), map.groups().stream().mapToInt(group -> group.members().size()).max().orElse(0));
+    map.groups().forEach(group -> trios.count(List.of(), group.members()));
+    return trios;
   }
 
   int size() {
@@ -72,7 +84,12 @@ public final class Trios {
 
   /** Whether the server has fewer neighbours than its trios should give it. */
   public boolean isNarrow(int server) {
-    return neighbours(server).count() < 2L * PER_SERVER;
+    return neighbours(server).count() < (long) others * PER_SERVER;
+  }
+
+  /** Whether the server has more neighbours than one trio too many would give it. */
+  public boolean isScattered(int server) {
+    return areWanted() && neighbours(server).count() > (long) others * (PER_SERVER + 1);
   }
 
   /** What is gained if the server joins those that stay in a group. A stranger gains 0. */
@@ -88,8 +105,8 @@ public final class Trios {
   private int fit(int server, List<Integer> staying, int counted) {
     int sum = 0;
     for (int i = 0; areWanted() && i < staying.size(); i++) {
-      int others = shared(server, staying.get(i)) - counted;
-      sum += others < size ? others : size * (size - others - 1);
+      int common = shared(server, staying.get(i)) - counted;
+      sum += common < size ? common : size * (size - common - 1);
     }
     return sum;
   }

@@ -131,7 +131,7 @@ public final class Tree {
   }
 
   /** Puts the question to that server alone, in the same way. */
-  <A> CompletableFuture<Gathered<A>> askOne(
+  public <A> CompletableFuture<Gathered<A>> askOne(
       ServerInfo server, Question<A> question, Duration timeout) {
     return gather(question, List.of(server), timeout);
   }

@@ -65,6 +65,10 @@ final class Drains {
     return wait.over;
   }
 
+  boolean isIdle() {
+    return wanted.isEmpty();
+  }
+
   /** Whether each word would be within its limit without the server that has the most of it. */
   private static boolean sparesAnyServer(State state) {
     WordTally all = state.tally();

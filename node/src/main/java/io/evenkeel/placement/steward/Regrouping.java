@@ -4,12 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.Group;
 import io.evenkeel.map.MemberSwap;
 import io.evenkeel.placement.steward.SwapSearch.Word;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -138,14 +136,6 @@ final class Regrouping {
 
   private void submit(List<MemberSwap> swaps, ClusterMap map) {
     LOG.info("A word's groups reach too few servers, so members change places: {}", swaps);
-    List<List<Integer>> members =
-        new ArrayList<>(map.groups().stream().map(Group::members).toList());
-    swaps.forEach(swap -> swap.applyTo(members));
-    for (Group group : map.groups()) {
-      if (!group.members().equals(members.get(group.id()))) {
-        coordinators.accept(
-            new Command.SetMembers(group.id(), group.members(), members.get(group.id())));
-      }
-    }
+    MemberSwap.commands(swaps, map).forEach(coordinators);
   }
 }

@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -76,6 +77,7 @@ public final class Steward {
   private final WordList list = new WordList();
   private final StuckWords stuck;
   private final Drains drains;
+  private final TrioSwaps trios;
   private final Beat terms;
   private final Beat reviews;
 
@@ -122,13 +124,12 @@ public final class Steward {
     this.coordinators = coordinators;
     this.office = office;
     this.steers = steers;
-    var regrouping =
-        new Regrouping(
-            loop,
-            withAmpleDisks,
-            command -> {
-              var _ = coordinators.submit(command);
-            });
+    Consumer<Command> submit =
+        command -> {
+          var _ = coordinators.submit(command);
+        };
+    var regrouping = new Regrouping(loop, withAmpleDisks, submit);
+    trios = new TrioSwaps(loop, tree, withAmpleDisks, submit);
     stuck = new StuckWords(tree, loop, TIMEOUT, this::isCoordinated, regrouping);
     drains = new Drains(tree, loop, TIMEOUT, stuck);
     tree.register(
@@ -256,6 +257,7 @@ public final class Steward {
       reviews.after(QUICK_NANOS);
     }
     endFillings(current, state, worst);
+    trios.see(state, stuck.aims().isEmpty() && drains.isIdle());
     if (state.whole()) {
       openedForLateness = false;
       wholeAtNanos = loop.nowNanos();
