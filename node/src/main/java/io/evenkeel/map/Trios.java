@@ -19,6 +19,14 @@ public final class Trios {
 
   private static final int PER_SERVER = 3;
 
+  /**
+   * Gives a server's groups different members, as in a small cluster. A word that was written only
+   * to the listings of a tenth of the servers is then levelled by moves, with no copies. It is off
+   * because covers cost three times as much. Turn it on, for all coordinators and servers, if
+   * clients choose listings by their server. See journal/trios.md.
+   */
+  private static final boolean WIDE = Boolean.getBoolean("evenkeel.wideGroups");
+
   /** For each server, the other members of each of its groups. */
   private final IntArrayList[] partners;
 
@@ -39,7 +47,7 @@ public final class Trios {
             .filter(state -> state == ServerInfo.State.UP || state == ServerInfo.State.DOWN)
             .count();
     size =
-        staying <= MOST_SERVERS_WITHOUT
+        WIDE || staying <= MOST_SERVERS_WITHOUT
             ? 0
             : (int) Math.round((double) groups * groupSize / staying / PER_SERVER);
   }
@@ -47,7 +55,10 @@ public final class Trios {
   /** Those of the map's groups. */
   public static Trios of(ClusterMap map) {
     var trios =
-        new Trios(map, map.groups().size(), map.groups().stream().mapToInt(group -> group.members().size()).max().orElse(0));
+        new Trios(
+            map,
+            map.groups().size(),
+            map.groups().stream().mapToInt(group -> group.members().size()).max().orElse(0));
     map.groups().forEach(group -> trios.count(List.of(), group.members()));
     return trios;
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.MemberSwap;
+import io.evenkeel.map.Trios;
 import io.evenkeel.placement.steward.SwapSearch.Word;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Changes the members of groups, for tracked words whose groups reach too few servers. Each change
  * copies two groups, so it waits until a word's counts are steady, and changes nothing unless that
- * leads to a level word. Otherwise it <b>gives up</b> on the word, and looks again each minute.
+ * leads to a level word, or in a cluster of trios to a more level one. Otherwise it <b>gives up</b>
+ * on the word, and looks again each minute.
  */
 final class Regrouping {
   private static final Logger LOG = LoggerFactory.getLogger(Regrouping.class);
@@ -78,11 +81,12 @@ final class Regrouping {
     kept.values()
         .removeIf(each -> now - each.sinceNanos > KEPT_NANOS || each.groups != map.groups().size());
     lowSinceNanos.values().removeIf(since -> now - since > RETRY_NANOS);
-    var search =
-        new SwapSearch(
-            map,
-            server -> !lowSinceNanos.containsKey(server),
-            kept.values().stream().map(Kept::word).toList());
+    IntPredicate hasRoom = server -> !lowSinceNanos.containsKey(server);
+    List<Word> spared = kept.values().stream().map(Kept::word).toList();
+    var search = new SwapSearch(map, hasRoom, spared);
+    boolean inTrios = Trios.of(map).areWanted();
+    Function<Word, List<MemberSwap>> next =
+        inTrios ? word -> Widening.round(map, hasRoom, spared, word) : search::level;
     // The words of one paragraph have the same counts.
     var found = new HashMap<Word, List<MemberSwap>>();
     words.forEach(
@@ -91,12 +95,12 @@ final class Regrouping {
             looks.put(key, new Look(word.limit(), now, true));
           } else if (isDue(key, word)
               && changing.isDone()
-              && (found.containsKey(word) || !search.isSpent())) {
-            List<MemberSwap> swaps = found.computeIfAbsent(word, search::level);
+              && (found.containsKey(word) || (inTrios ? found.isEmpty() : !search.isSpent()))) {
+            List<MemberSwap> swaps = found.computeIfAbsent(word, next);
             if (swaps.isEmpty()) {
               looks.put(key, new Look(word.limit(), now + RETRY_NANOS, true));
             } else {
-              changing = start(key, word, swaps, map);
+              changing = start(key, word, swaps, inTrios ? swaps.size() : SWAPS_AT_ONCE, map);
             }
           }
         });
@@ -112,7 +116,8 @@ final class Regrouping {
   }
 
   /** It completes once the map has had time to show the change. */
-  private CompletableFuture<?> start(long key, Word word, List<MemberSwap> swaps, ClusterMap map) {
+  private CompletableFuture<?> start(
+      long key, Word word, List<MemberSwap> swaps, int atOnce, ClusterMap map) {
     var servers = new TreeSet<Integer>();
     swaps.forEach(swap -> servers.addAll(List.of(swap.leaver(), swap.joiner())));
     return withAmpleDisks
@@ -127,7 +132,7 @@ final class Regrouping {
                 if (kept.size() > MOST_KEPT) {
                   kept.pollFirstEntry();
                 }
-                submit(swaps.stream().limit(SWAPS_AT_ONCE).toList(), map);
+                submit(swaps.stream().limit(atOnce).toList(), map);
               }
               return loop.after(Duration.ofNanos(STEADY_NANOS));
             },

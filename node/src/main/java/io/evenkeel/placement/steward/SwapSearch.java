@@ -45,6 +45,10 @@ final class SwapSearch {
           limit);
     }
 
+    boolean isNoWorse(List<List<Integer>> before, List<List<Integer>> after) {
+      return over(after).leftOver() <= over(before).leftOver();
+    }
+
     /** Whether one group has more than its members could serve, whoever they are. */
     boolean overfillsAGroup(ClusterMap map) {
       return byGroup.keySet().stream()
@@ -98,9 +102,7 @@ final class SwapSearch {
       swap.applyTo(next);
       work += members.size();
       long leftOver = word.over(next).leftOver();
-      if (leftOver < least
-          && kept.stream()
-              .allMatch(other -> other.over(next).leftOver() <= other.over(members).leftOver())) {
+      if (leftOver < least && kept.stream().allMatch(other -> other.isNoWorse(members, next))) {
         least = leftOver;
         best = Optional.of(swap);
       }

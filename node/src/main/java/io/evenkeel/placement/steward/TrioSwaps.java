@@ -55,6 +55,9 @@ final class TrioSwaps {
 
   private static final int GROUPS_PER_CHANGING = 32;
 
+  /** So much of each limit is left unused, or a word that just fits would soon be regrouped. */
+  private static final int SPARE_ONE_IN = 32;
+
   private final Loop loop;
   private final Tree tree;
   private final Function<Set<Integer>, CompletableFuture<Set<Integer>>> withAmpleDisks;
@@ -198,7 +201,11 @@ final class TrioSwaps {
                 }
               });
         });
-    int[] limits = IntStream.range(0, words).map(state::limit).toArray();
+    int[] limits =
+        IntStream.range(0, words)
+            .map(state::limit)
+            .map(limit -> limit - limit / SPARE_ONE_IN)
+            .toArray();
     int[] groupRoom = roomOn(members.get(swap.group()), inOthers, limits);
     int[] partnerRoom = roomOn(members.get(swap.partner()), inOthers, limits);
     int[] bothRoom = roomOn(inOthers.keySet(), inOthers, limits);

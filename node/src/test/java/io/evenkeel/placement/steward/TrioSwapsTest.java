@@ -41,7 +41,8 @@ class TrioSwapsTest {
   private final List<SimNode> nodes =
       first.servers().stream().map(each -> world.boot(each.address())).toList();
   private final LocalCoordinator maps = new LocalCoordinator(first, nodes.getFirst());
-  private final Tree tree = IntStream.range(0, SERVERS).mapToObj(this::counting).toList().getFirst();
+  private final Tree tree =
+      IntStream.range(0, SERVERS).mapToObj(this::counting).toList().getFirst();
   private final List<Command> asked = new ArrayList<>();
 
   /** The word's listings, by server and group. */
@@ -50,7 +51,10 @@ class TrioSwapsTest {
   private boolean ampleDisks = true;
   private final TrioSwaps swaps =
       new TrioSwaps(
-          nodes.getFirst(), tree, some -> completedFuture(ampleDisks ? some : Set.of()), asked::add);
+          nodes.getFirst(),
+          tree,
+          some -> completedFuture(ampleDisks ? some : Set.of()),
+          asked::add);
   private int copies;
 
   @Test
@@ -219,7 +223,8 @@ class TrioSwapsTest {
     var layout = new ArrayList<List<Integer>>();
     var order = new ArrayList<>(IntStream.range(0, SERVERS / 3).boxed().toList());
     while (layout.size() < GROUPS) {
-      List<List<Integer>> round = order.stream().<List<Integer>>map(_ -> new ArrayList<>()).toList();
+      List<List<Integer>> round =
+          order.stream().<List<Integer>>map(_ -> new ArrayList<>()).toList();
       for (int zone = 0; zone < 3; zone++) {
         Collections.shuffle(order, random);
         for (int i = 0; i < order.size(); i++) {
