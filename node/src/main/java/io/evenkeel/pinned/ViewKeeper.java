@@ -139,9 +139,18 @@ final class ViewKeeper {
   }
 
   private ViewsClosed close(CloseViews ask) {
-    List<Long> views = ask.views() == null ? lifetimes.all() : ask.views();
+    List<Long> views =
+        ask.views() == null
+            ? lifetimes.all().stream()
+                .filter(view -> (view % 2 != 0) == ask.pointsInTime())
+                .toList()
+            : ask.views();
     int known = (int) views.stream().filter(lifetimes::has).count();
-    end(views, "this scroll has been cleared");
+    end(
+        views,
+        ask.pointsInTime()
+            ? "this point in time has been deleted"
+            : "this scroll has been cleared");
     return new ViewsClosed(known);
   }
 

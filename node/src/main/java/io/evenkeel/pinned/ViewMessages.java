@@ -35,9 +35,11 @@ final class ViewMessages {
    * The reply is how many of them the server had.
    *
    * @param views null for all
+   * @param pointsInTime whether all means those, whose ids are odd, or else the scrolls
    */
   @Since(PinnedView.LEVEL)
-  record CloseViews(@Nullable List<Long> views) implements NodeRequest<ViewsClosed> {}
+  record CloseViews(@Nullable List<Long> views, boolean pointsInTime)
+      implements NodeRequest<ViewsClosed> {}
 
   @Since(PinnedView.LEVEL)
   record ViewsClosed(int count) {}

@@ -59,15 +59,16 @@ public record Views(
    * Opens a view, runs its first search, and seals it. It is kept for its grace only, until it is
    * {@linkplain #keep kept} for longer.
    */
-  public <T> Opened<T> open(IndexInfo index, Function<PinnedView, T> search, Permit client) {
-    var open = new OpenView(Platform.random().nextLong(), index.id());
+  public <T> Opened<T> open(
+      IndexInfo index, boolean pointInTime, Function<PinnedView, T> search, Permit client) {
+    var open = new OpenView(Platform.random().nextLong() << 1 | (pointInTime ? 1 : 0), index.id());
     try {
       Checkpoint start = patiently(() -> start(open, index), client);
       T first = search(() -> search.apply(new PinnedView(open.view(), start, null, 0, 0)), client);
       Checkpoint seal = patiently(() -> seal(open, start), client);
       return new Opened<>(new PinnedView(open.view(), start, seal, 0, 0), first);
     } catch (RuntimeException e) {
-      var _ = tellAll(new CloseViews(List.of(open.view())), _ -> true);
+      var _ = tellAll(new CloseViews(List.of(open.view()), pointInTime), _ -> true);
       // No client has had a page, so a view that is lost costs it only another try.
       throw Futures.cause(e) instanceof ApiException error && error.type().equals(ViewErrors.ENDED)
           ? unopened()
@@ -236,9 +237,12 @@ public record Views(
     var _ = tellAll(new UseView(indexId, view), _ -> true);
   }
 
-  /** Ends those views, or all if they are null. Returns how many were open. */
-  public int close(@Nullable List<Long> ids) {
-    return tellAll(new CloseViews(ids), _ -> true).join().values().stream()
+  /**
+   * Ends those views, or if they are null all points in time or all scrolls. Returns how many were
+   * open.
+   */
+  public int close(@Nullable List<Long> ids, boolean pointsInTime) {
+    return tellAll(new CloseViews(ids, pointsInTime), _ -> true).join().values().stream()
         .mapToInt(ViewMessages.ViewsClosed::count)
         .max()
         .orElse(0);

@@ -11,6 +11,7 @@ import io.evenkeel.query.parse.SortField;
 import io.evenkeel.query.parse.SortParser;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Options;
@@ -39,6 +40,8 @@ record SearchQuery(
     ScoreBasis basis) {
   /** So many of each part's hits score in a hybrid query, unless its page is larger. */
   private static final int HYBRID_DEPTH = 100;
+
+  private static final int MOST_SLICES = 1024;
 
   static SearchQuery parse(
       ParseContext context, Options search, Circumstances circumstances, long nowMillis) {
@@ -86,6 +89,9 @@ record SearchQuery(
         circumstances.filter() == null
             ? Node.ALL
             : new QueryParser(context).filter(circumstances.filter());
+    if (circumstances.purpose() == Circumstances.Purpose.SCROLL && search.get("slice") != null) {
+      scope = Nodes.filtered(scope, slice(search.object("slice"), circumstances));
+    }
     context.preliminaries().narrowTo(scope);
     context.hideFromHits();
     JsonNode postFilterJson = search.get("post_filter");
@@ -140,6 +146,21 @@ record SearchQuery(
         counted,
         postFilterJson == null ? null : postFilter,
         new ScoreBasis(context.newestField(), context.weighsTerms(), period.get()));
+  }
+
+  /** Slices by id are as good as those by any field, and no edit moves a listing between them. */
+  private static Node slice(Options options, Circumstances circumstances) {
+    if (circumstances.featureLevel() < PinnedView.LEVEL) {
+      throw options.error(
+          "needs feature level " + PinnedView.LEVEL + ". Finish the upgrade of every node first");
+    }
+    options.require("id");
+    options.require("max");
+    options.get("field");
+    int count = options.integer("max", 0, 2, MOST_SLICES);
+    var slice = new Node.Slice(options.integer("id", 0, 0, count - 1), count);
+    options.finish();
+    return slice;
   }
 
   /** The depth decides every score, so it must be the same for all pages. */

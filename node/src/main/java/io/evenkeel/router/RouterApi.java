@@ -37,6 +37,7 @@ import io.evenkeel.rest.index.Redefine;
 import io.evenkeel.rest.search.ByQuery;
 import io.evenkeel.rest.search.Explanations;
 import io.evenkeel.rest.search.Pipelines;
+import io.evenkeel.rest.search.PointsInTime;
 import io.evenkeel.rest.search.Scrolls;
 import io.evenkeel.rest.search.SearchEndpoints;
 import io.evenkeel.rest.search.SearchLog;
@@ -163,6 +164,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                   ByQuery.routes(finder, refresher, tasks),
                   new TaskEndpoints(tasks).routes(),
                   new Scrolls(finder).routes(),
+                  new PointsInTime(finder).routes(),
                   new Explanations(finder).routes())
               .flatMap(List::stream)
               .toList();

@@ -30,6 +30,8 @@ final class ScopedRoutes {
           "msearch",
           "scroll",
           "clear_scroll",
+          "create_pit",
+          "delete_pit",
           "explain",
           "get",
           "exists",

@@ -151,7 +151,12 @@ public final class CursorWeights {
     return of(index).first();
   }
 
-  /** The same for a search of several indexes that weighs no term. */
+  /** Those of a version, if they are still kept. */
+  public CompletableFuture<Optional<Statistics>> ofVersion(IndexInfo index, int version) {
+    return of(index).pinned(version);
+  }
+
+  /** As {@link #find}, for a search of several indexes that weighs no term. */
   public CompletableFuture<Pinned> unweighed(List<Scoring> indexes, Plan plan) {
     return Futures.all(indexes.stream().map(each -> newest(each.index)).toList())
         .thenApply(newest -> new Pinned(newest, unweighedMark(indexes, plan)));

@@ -59,6 +59,7 @@ public final class Compiler {
       case Node.Wildcard n -> expanded(n, n.field(), in);
       case Node.Caseless n -> expanded(n, n.field(), in);
       case Node.Fuzzy n -> fuzzy(n, in, scored);
+      case Node.Slice n -> new SliceClause(n, in, scratch);
       case Node.Scripted n -> SegmentScript.filter(n.script(), in, scratch);
       case Node.Smallest n -> smallest(n, in);
       case Node.Before n -> new BeforeClause(n, in, scratch);

@@ -85,6 +85,7 @@ public final class NodeText {
           "normalized score among the " + n.scores().size() + " best of a hybrid query's part";
       case Node.Blend n -> "(" + of(n.query()) + ") rescored by (" + of(n.other()) + ")";
       case Node.Before n -> (n.unedited() ? "written" : "created") + " before the scroll";
+      case Node.Slice n -> "slice " + n.number() + " of " + n.count();
       case Node.Scripted n -> "script [" + n.script().source() + "]";
       case Node.PastCursor n -> of(n.filter());
       case Node.Pinned n -> of(n.filter());

@@ -35,7 +35,7 @@ public record Circumstances(
   /** What the matches are for. */
   public enum Purpose {
     SEARCH,
-    /** Its later pages have only what the scroll id holds. */
+    /** A scroll or a point in time, whose later pages have only what its id holds. */
     SCROLL,
     /** A write by query, whose matches must rest on no estimate. */
     WRITE

@@ -83,7 +83,7 @@ public final class SortParser {
               value -> DoubleNode.valueOf(value.asDouble()),
               json -> SortValue.of(stored(NumberKind.DOUBLE, json)));
       case "_script" -> Scripts.sort(context, options, descending);
-      case "_id", "_doc" ->
+      case "_id", "_doc", "_shard_doc" ->
           new SortField(
               new SortKey.Id(descending),
               value -> TextNode.valueOf(value.text()),

@@ -210,6 +210,10 @@ public sealed interface Node {
   @Since(PinnedView.LEVEL)
   record Pinned(PinnedView view, long search, Node filter) implements Node {}
 
+  /** One of so many parts of all listings, by a hash of their ids. */
+  @Since(PinnedView.LEVEL)
+  record Slice(int number, int count) implements Node {}
+
   /** Those for which the script is true. */
   @Since(Script.LEVEL)
   record Scripted(Script script) implements Node {}

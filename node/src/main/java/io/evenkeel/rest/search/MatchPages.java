@@ -127,7 +127,7 @@ record MatchPages(
     if (search.awaitsPreliminary() && !search.awaitsExpansions()) {
       // Its matches would be chosen afresh for each page.
       throw ApiException.badRequest(
-          "a scroll or a write by query does not support [knn] with [k], [hybrid], [rescore], [completion], or [more_like_this] with [_id]");
+          "a scroll, a point in time or a write by query does not support [knn] with [k], [hybrid], [rescore], [completion], or [more_like_this] with [_id]");
     }
     return search;
   }

@@ -40,13 +40,11 @@ record PinnedCursor(
 
   @Override
   public SearchResult first() {
-    Views.Opened<SearchResult> opened = views().open(matches.index().info(), this::search, client);
+    Views.Opened<SearchResult> opened =
+        views().open(matches.index().info(), false, this::search, client);
     PinnedView view = opened.view();
-    state
-        .put("view", view.id())
-        .put("start", keeper.spell(view.start()))
-        .put("seal", keeper.spell(plus(view.seal(), -1, view.start())))
-        .put("left", opened.first().merged().total());
+    write(view, keeper, state);
+    state.put("left", opened.first().merged().total());
     views().keep(matches.index().id(), view.keptFor(pass(opened.first()) ? keepMillis() : 0));
     return opened.first();
   }
@@ -56,16 +54,26 @@ record PinnedCursor(
     if (state.path("left").asLong() <= 0) { // The closing page needs no view.
       return matches.page(null, weights, each -> each.withPlan(each.plan().within(Node.NONE)));
     }
-    Checkpoint start = keeper.readStart(state.path("start").asText());
-    Checkpoint seal = plus(keeper.readStart(state.path("seal").asText()), 1, start);
-    var view =
-        new PinnedView(
-            state.path("view").asLong(), start, seal, state.path("turn").asLong(), keepMillis());
+    PinnedView view = read(state, keeper, state.path("turn").asLong(), keepMillis());
     SearchResult page = views().search(() -> search(view), client);
     if (!pass(page)) {
       views().keep(matches.index().id(), view.keptFor(0)); // Its grace is enough for a retry.
     }
     return page;
+  }
+
+  /** Puts a sealed view in a place. */
+  static void write(PinnedView view, ScrollIds keeper, ObjectNode place) {
+    place
+        .put("view", view.id())
+        .put("start", keeper.spell(view.start()))
+        .put("seal", keeper.spell(plus(view.seal(), -1, view.start())));
+  }
+
+  static PinnedView read(JsonNode place, ScrollIds keeper, long turn, long keepMillis) {
+    Checkpoint start = keeper.readStart(place.path("start").asText());
+    Checkpoint seal = plus(keeper.readStart(place.path("seal").asText()), 1, start);
+    return new PinnedView(place.path("view").asLong(), start, seal, turn, keepMillis);
   }
 
   /** The seal is spelled as its distance from the start, which is mostly nothing. */

@@ -71,7 +71,7 @@ public record Scrolls(Searcher searcher) {
   /** Answers a {@code _search} that has the {@code scroll} parameter. */
   RestResponse first(RestRequest request) {
     Params params = request.params();
-    Duration keepAlive = keepAlive(params);
+    Duration keepAlive = keepAlive(params, "scroll");
     if (Searcher.onlyServers(params, searcher.coordination().map()) != null) {
       throw ApiException.badRequest(
           "[_only_nodes] is not supported in a scroll, since listings move");
@@ -131,12 +131,12 @@ public record Scrolls(Searcher searcher) {
     return answer(request, id.next(page.merged().total(), cursor.place()), page);
   }
 
-  private static Duration keepAlive(Params params) {
-    Duration asked = params.duration("scroll", Duration.ZERO);
+  static Duration keepAlive(Params params, String name) {
+    Duration asked = params.duration(name, Duration.ZERO);
     if (asked.compareTo(Views.LONGEST_KEEP_ALIVE) > 0) {
       throw ApiException.badRequest(
           "Keep alive for request (%s) is too large. It must be at most (1d), and counts from each page"
-              .formatted(params.get("scroll", "")));
+              .formatted(params.get(name, "")));
     }
     return asked;
   }
@@ -235,18 +235,22 @@ public record Scrolls(Searcher searcher) {
     Invalid.refuseUnknownFields("[scroll]", body, Set.of("scroll", "scroll_id"));
     var values = new HashMap<>(request.params().values());
     values.putAll(Json.scalars(body).values());
-    Duration keepAlive = values.containsKey("scroll") ? keepAlive(new Params(values)) : null;
+    Duration keepAlive =
+        values.containsKey("scroll") ? keepAlive(new Params(values), "scroll") : null;
     String text = values.get("scroll_id");
     if (text == null) {
       throw Invalid.request("scrollId is missing");
     }
     ScrollId id = ids().read(text);
+    if (id.body().isEmpty()) {
+      throw ScrollId.unreadable(); // It is that of a point in time.
+    }
     request.memory().add((long) SearchEndpoints.PARSED_BYTES_PER_BYTE * id.body().length());
     var matches =
         new MatchPages(
             searcher.paidBy(request),
             Purpose.SCROLL,
-            indexOf(id).withFilter(id.filter() == null ? null : parse(id.filter())),
+            filteredIndexOf(id),
             id.nowMillis(),
             parse(id.body()),
             id.parameters(),
@@ -255,15 +259,7 @@ public record Scrolls(Searcher searcher) {
     SearchEndpoints.reserved(request, matches.check());
     ScrollCursor cursor = resume(request, matches, id, keepAlive);
     SearchResult page = cursor.next();
-    // Under another edition or other synonyms, other listings match, with other scores and sort
-    // values.
-    OpenIndex index = indexOf(id);
-    Schema schema = index.schema();
-    if ((schema.edition() != id.edition() && !isOfAllById(matches.check()))
-        || (CursorWeights.reading(schema) != id.reading()
-            && CursorWeights.decideOrder(matches.check()))) {
-      throw ended(id, "redefined");
-    }
+    OpenIndex index = requireSameOrder(id, matches.check());
     if (index.info().mappingVersion() != id.mappingVersion()
         && matches.meaningIn(index) != id.meaning()) {
       throw ended(id, "given a field or an analyzer that changes what the search means");
@@ -274,15 +270,34 @@ public record Scrolls(Searcher searcher) {
     return answer(request, id.next(id.total(), cursor.place()), page);
   }
 
+  /**
+   * Under another edition or other synonyms, other listings match, with other scores and sort
+   * values. Returns the index as it is now.
+   */
+  OpenIndex requireSameOrder(ScrollId id, SearchRequest search) {
+    OpenIndex index = indexOf(id);
+    Schema schema = index.schema();
+    if ((schema.edition() != id.edition() && !isOfAllById(search))
+        || (CursorWeights.reading(schema) != id.reading() && CursorWeights.decideOrder(search))) {
+      throw ended(id, "redefined");
+    }
+    return index;
+  }
+
+  OpenIndex filteredIndexOf(ScrollId id) {
+    return indexOf(id).withFilter(id.filter() == null ? null : parse(id.filter()));
+  }
+
   /** No definition has a say in such a search. */
   private static boolean isOfAllById(SearchRequest search) {
     Plan plan = search.plan();
     return plan.sort().size() == 1
+        && plan.sort().getFirst() instanceof SortKey.Id
         && plan.postFilter() == null
         && Nodes.unscored(plan.query()) instanceof Node.All;
   }
 
-  private static ObjectNode placeOf(ScrollId id) {
+  static ObjectNode placeOf(ScrollId id) {
     return id.after() == null ? Json.object() : parse(id.after());
   }
 
@@ -296,10 +311,11 @@ public record Scrolls(Searcher searcher) {
   }
 
   private static ApiException ended(ScrollId id, String how) {
-    return CursorWeights.lost("the index [" + id.index() + "] of this scroll has been " + how);
+    return CursorWeights.lost(
+        "the index [" + id.index() + "] of this scroll or point in time has been " + how);
   }
 
-  private ScrollIds ids() {
+  ScrollIds ids() {
     return new ScrollIds(searcher.service().weights().notes());
   }
 
@@ -335,7 +351,7 @@ public record Scrolls(Searcher searcher) {
     boolean any =
         (all || !open.isEmpty())
             && searcher.coordination().map().featureLevel() >= PinnedView.LEVEL;
-    int freed = any ? views().close(all ? null : open) : 0;
+    int freed = any ? views().close(all ? null : open, false) : 0;
     return RestResponse.ok(Json.object().put("succeeded", true).put("num_freed", freed));
   }
 

@@ -88,6 +88,9 @@ public final class SearchEndpoints {
     if (params.has("scroll")) {
       return CompletableFuture.supplyAsync(
           () -> new Scrolls(searcher).first(request), request.workers());
+    } else if (PointsInTime.isNamedIn(request)) {
+      return CompletableFuture.supplyAsync(
+          () -> new PointsInTime(searcher).search(request), request.workers());
     }
     var entry = log.new Entry(request.startNanos(), params, request.body());
     var reservation = new Reservation(request.memory());

@@ -152,6 +152,16 @@ class ScopedUsersTest {
                   "GET /@/_alias")
               .forEach(this::same);
           assertThat(ok(ACME, "GET /mixed/_count").path("count").asInt()).isEqualTo(4);
+          // An id grants nothing, whoever has made it.
+          String pit = "POST /_search {'pit': {'id': %s}, 'size': 99}";
+          String open = "POST /%s/_search/point_in_time?keep_alive=1m";
+          JsonNode fixed =
+              ok(ACME, pit.formatted(ok(Caller.LOCAL, open.formatted("mixed")).get("pit_id")));
+          assertThat(fixed.path("hits").toString())
+              .contains("a4")
+              .doesNotContain("birch", "secret");
+          JsonNode foreign = ok(Caller.LOCAL, open.formatted("jobs")).get("pit_id");
+          assertThat(send(0, ACME, pit.formatted(foreign)).get().status()).isEqualTo(404);
           assertThat(ok(ACME, "GET /_count").path("count").asInt()).isEqualTo(8);
         });
   }
@@ -217,8 +227,8 @@ class ScopedUsersTest {
           }
           assertThat(String.join(" ", open))
               .isEqualTo(
-                  "alias_exists analyze bulk cancel_task clear_scroll count create delete"
-                      + " delete_by_query exists explain export field_caps get get_alias get_index get_mapping"
+                  "alias_exists analyze bulk cancel_task clear_scroll count create create_pit delete"
+                      + " delete_by_query delete_pit exists explain export field_caps get get_alias get_index get_mapping"
                       + " get_settings get_source get_task index index_exists info list_tasks mget"
                       + " msearch refresh reindex resolve_index scroll search update update_by_query");
         });

@@ -1,0 +1,235 @@
+package io.evenkeel.rest.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.pinned.Views;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.parse.Circumstances.Purpose;
+import io.evenkeel.query.plan.PinnedView;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.Shards;
+import io.evenkeel.rest.index.IndexExpression;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.search.CursorWeights;
+import io.evenkeel.search.SearchResult;
+import io.evenkeel.statistics.Statistics;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Points in time: a {@link PinnedView} that any number of searches can name. Its id is a {@link
+ * ScrollId} without a search, whose place has the view and the statistics' version. Every method
+ * blocks.
+ */
+public record PointsInTime(Searcher searcher) {
+  private static final String PATH = "/_search/point_in_time";
+  private static final String KEEP_ALIVE = "keep_alive";
+  private static final String STATISTICS = "statistics";
+
+  /** Its searches have no order, so the longest time that any of them asks for holds. */
+  private static final long TURN = 1;
+
+  public List<Route> routes() {
+    return List.of(
+        Route.blocking("create_pit", Role.READ, this::create)
+            .on("POST", "/{index}" + PATH)
+            .params(KEEP_ALIVE, "allow_partial_pit_creation", "preference", "routing")
+            .params(IndexExpression.PARAMETERS),
+        Route.blocking("delete_pit", Role.READ, this::delete).on("DELETE", PATH).body(64 << 10),
+        Route.blocking("delete_all_pits", Role.READ, _ -> deleteAll())
+            .on("DELETE", PATH + "/_all"));
+  }
+
+  /** Such a search names no index, so no other pays for this look. */
+  static boolean isNamedIn(RestRequest request) {
+    return !request.params().has("index")
+        && new String(request.body(), UTF_8).contains("\"pit\"")
+        && request.json().has("pit");
+  }
+
+  private RestResponse create(RestRequest request) {
+    Params params = request.params();
+    params.flag("allow_partial_pit_creation", true); // It is never partial.
+    if (!params.has(KEEP_ALIVE)) {
+      throw Invalid.request("keep alive not specified");
+    }
+    long keepMillis = Scrolls.keepAlive(params, KEEP_ALIVE).toMillis();
+    refuseSomeServers(params);
+    if (searcher.coordination().map().featureLevel() < PinnedView.LEVEL) {
+      throw ApiException.badRequest(
+          "a point in time needs feature level %d. Finish the upgrade of every node first"
+              .formatted(PinnedView.LEVEL));
+    }
+    List<OpenIndex> selected = searcher.indexes().selectLatest(IndexExpression.of(params));
+    if (selected.size() != 1) {
+      throw ApiException.badRequest(
+          "a point in time is of exactly one index, and not of " + OpenIndex.names(selected));
+    }
+    OpenIndex index = selected.getFirst();
+    int statistics = searcher.service().weights().newest(index.info()).join().version();
+    PinnedView view = views().open(index.info(), true, _ -> true, request.permit()).view();
+    views().keep(index.id(), view.keptFor(keepMillis));
+    ObjectNode place = Json.object().put("keep", keepMillis).put(STATISTICS, statistics);
+    PinnedCursor.write(view, scrolls().ids(), place);
+    long nowMillis = searcher.clock().millis();
+    var id =
+        new ScrollId(
+            index.name(),
+            index.id(),
+            index.schema().edition(),
+            CursorWeights.reading(index.schema()),
+            index.info().mappingVersion(),
+            0,
+            null,
+            nowMillis,
+            "",
+            Map.of(),
+            List.of(),
+            List.of(),
+            index.filter() == null ? null : index.filter().toString(),
+            0,
+            0,
+            place.toString());
+    String text = scrolls().ids().spell(id);
+    int servers = searcher.coordination().map().servers().size();
+    return RestResponse.object(
+        200,
+        json -> {
+          json.writeStringField("pit_id", text);
+          Shards.searched(servers, List.of()).write(json, index.name(), true);
+          json.writeNumberField("creation_time", nowMillis);
+        });
+  }
+
+  private void refuseSomeServers(Params params) {
+    if (Searcher.onlyServers(params, searcher.coordination().map()) != null) {
+      throw ApiException.badRequest(
+          "[_only_nodes] is not supported in a point in time, since listings move");
+    }
+  }
+
+  /** Answers a {@code _search} whose body has a {@code pit}. */
+  RestResponse search(RestRequest request) {
+    refuseSomeServers(request.params());
+    ObjectNode body = request.json();
+    var options = new Options(body.remove("pit"), "pit", "parsing_exception");
+    String text = options.text("id");
+    Duration asked =
+        Scrolls.keepAlive(
+            new Params(Map.of(KEEP_ALIVE, options.text(KEEP_ALIVE, "0s"))), KEEP_ALIVE);
+    options.finish();
+    if (body.hasNonNull("collapse")) {
+      throw Invalid.request("[collapse] cannot be used in a point in time");
+    }
+    ScrollId id = scrolls().ids().read(text);
+    ObjectNode place = placeOf(id);
+    OpenIndex index = scrolls().filteredIndexOf(id);
+    var parameters = new HashMap<>(request.params().values());
+    parameters.keySet().retainAll(SearchParser.PARAMETERS);
+    var matches =
+        new MatchPages(
+                searcher.paidBy(request), Purpose.SCROLL, index, id.nowMillis(), body, parameters)
+            .expanded();
+    SearchRequest search = SearchEndpoints.reserved(request, matches.check());
+    Statistics weights = weights(matches, place.path(STATISTICS).asInt());
+    long keepMillis =
+        Math.clamp(
+            place.path("keep").asLong(), asked.toMillis(), Views.LONGEST_KEEP_ALIVE.toMillis());
+    PinnedView view = PinnedCursor.read(place, scrolls().ids(), TURN, keepMillis);
+    SearchResult page =
+        views()
+            .search(
+                () ->
+                    matches.page(null, weights, each -> each.withPlan(Views.in(view, each.plan()))),
+                request.permit());
+    scrolls().requireSameOrder(id, search);
+    var answer = new SearchResponse(index.name(), page);
+    SearchResponse.Style style = SearchResponse.Style.of(request.params());
+    request.memory().add(answer.sourceBytes());
+    return RestResponse.object(
+        200,
+        json -> {
+          json.writeStringField("pit_id", text);
+          answer.writeSearch(json, request.elapsedMillis(), style);
+        });
+  }
+
+  private @Nullable Statistics weights(MatchPages matches, int version) {
+    return matches.weights() == null
+        ? null
+        : searcher
+            .service()
+            .weights()
+            .ofVersion(matches.index().info(), version)
+            .join()
+            .orElseThrow(
+                () ->
+                    CursorWeights.lost(
+                        "the term statistics of this point in time are no longer kept"));
+  }
+
+  private static ObjectNode placeOf(ScrollId id) {
+    ObjectNode place = Scrolls.placeOf(id);
+    if (!place.has(STATISTICS) || PinnedCursor.viewOf(place).isEmpty()) {
+      throw ApiException.badRequest("that is the id of a scroll, and not of a point in time");
+    }
+    return place;
+  }
+
+  private RestResponse delete(RestRequest request) {
+    ObjectNode body = request.json();
+    Invalid.refuseUnknownFields("[delete_pit]", body, Set.of("pit_id"));
+    List<String> ids =
+        body.hasNonNull("pit_id")
+            ? StrictJson.oneOrMany(body.get("pit_id")).stream().map(JsonNode::asText).toList()
+            : List.of();
+    if (ids.isEmpty()) {
+      throw Invalid.request("no pit ids specified");
+    }
+    views()
+        .close(
+            ids.stream()
+                .map(text -> PinnedCursor.viewOf(placeOf(ScrollIds.place(text))).orElseThrow())
+                .toList(),
+            true);
+    ObjectNode reply = Json.object();
+    ArrayNode pits = reply.putArray("pits");
+    ids.forEach(text -> pits.addObject().put("successful", true).put("pit_id", text));
+    return RestResponse.ok(reply);
+  }
+
+  /** Only clients hold ids, so the reply lists none. */
+  private RestResponse deleteAll() {
+    if (searcher.coordination().map().featureLevel() >= PinnedView.LEVEL) {
+      views().close(null, true);
+    }
+    ObjectNode reply = Json.object();
+    reply.putArray("pits");
+    return RestResponse.ok(reply);
+  }
+
+  private Scrolls scrolls() {
+    return new Scrolls(searcher);
+  }
+
+  private Views views() {
+    return searcher.service().views();
+  }
+}

@@ -1,0 +1,179 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Caller;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Points in time and slices, on a simulated cluster with two routers. */
+class PointsInTimeTest {
+  private static final int LISTINGS = 60;
+
+  private final Random random = new Random(61);
+  private BackupScript run;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'sort': [{'n': 'desc'}, '_shard_doc']",
+        "'query': {'match': {'title': 'nurse'}}",
+        "'query': {'match': {'title': 'nurse'}}, 'sort': ['_score', '_id']",
+        "'sort': [{'_script': {'type': 'number', 'script': 'doc.n.value % 7'}}, '_id']"
+      })
+  void pagesKeepTheOrderOfTheStartThroughEditsAndAFailover(String search) {
+    play(
+        () -> {
+          String pit = open();
+          var expected = new ArrayList<>(ids(page(pit, search + ", 'size': 99")));
+          var seen = new ArrayList<String>();
+          String cursor = "'from': 0";
+          while (true) {
+            JsonNode page = page(pit, search + ", 'size': 7, " + cursor);
+            if (ids(page).isEmpty()) {
+              break;
+            }
+            seen.addAll(ids(page));
+            JsonNode sort = page.at("/hits/hits").get(ids(page).size() - 1).get("sort");
+            cursor = sort == null ? "'from': " + seen.size() : "'search_after': " + sort;
+            IntStream.range(0, 5).forEach(_ -> put(expected.get(random.nextInt(expected.size()))));
+            put("new" + seen.size());
+            if (seen.size() == 14) {
+              ok("DELETE /jobs/_doc/" + expected.removeLast());
+              run.cluster.servers.getFirst().kill();
+              run.world.runFor(Duration.ofSeconds(15));
+            }
+            run.world.runFor(Duration.ofSeconds(3));
+          }
+          run.cluster.servers.getFirst().startIfDown();
+
+          assertThat(seen).hasSize(LISTINGS - 1).isEqualTo(expected);
+        });
+  }
+
+  @Test
+  void itShowsAndCountsCurrentVersions() {
+    play(
+        () -> {
+          String pit = open();
+          ok("PUT /jobs/_doc/1?refresh=true {'n': 5000, 'title': 'cook'}");
+          ok("PUT /jobs/_doc/new?refresh=true {'n': 9000, 'title': 'cook'}");
+          JsonNode counted = page(pit, "'size': 0, 'aggs': {'most': {'max': {'field': 'n'}}}");
+
+          assertThat(counted.at("/hits/total/value").asInt()).isEqualTo(LISTINGS);
+          assertThat(counted.at("/aggregations/most/value").asInt()).isEqualTo(5000);
+          assertThat(ids(page(pit, "'query': {'match': {'title': 'cook'}}"))).isEmpty();
+          assertThat(page(pit, "'query': {'ids': {'values': ['1']}}").findValuesAsText("title"))
+              .containsExactly("cook");
+        });
+  }
+
+  @Test
+  void itEndsOnlyWhenItIsDeletedOrLeftUnused() {
+    play(
+        () -> {
+          String named = open();
+          String other = open();
+          String scroll = ok("POST /jobs/_search?scroll=1m&size=1").path("_scroll_id").asText();
+          ok("DELETE /_search/point_in_time {'pit_id': '%s'}".formatted(named));
+          assertThat(List.of(status(named), status(other), status(scroll), status("x")))
+              .containsExactly(404, 200, 400, 400);
+
+          ok("DELETE /_search/point_in_time/_all");
+          assertThat(status(other)).isEqualTo(404);
+          ok("POST /_search/scroll?scroll_id=" + scroll);
+
+          String kept = open();
+          ok("DELETE /_search/scroll/_all");
+          put("1");
+          for (int i = 0; i < 2; i++) {
+            run.world.runFor(Duration.ofMinutes(4));
+            assertThat(status(kept)).isEqualTo(200);
+          }
+          run.world.runFor(Duration.ofMinutes(8));
+          assertThat(status(kept)).isEqualTo(404);
+        });
+  }
+
+  @Test
+  void slicesShareOutTheListingsWhateverIsEdited() {
+    play(
+        () -> {
+          String pit = open();
+          var scrolled = new ArrayList<String>();
+          for (int slice = 0; slice < 3; slice++) {
+            String part = "'slice': {'id': %d, 'max': 3}".formatted(slice);
+            var own = new ArrayList<String>();
+            JsonNode page = ok("POST /jobs/_search?scroll=1m&size=6&sort=n {" + part + "}");
+            for (;
+                !ids(page).isEmpty();
+                page = ok("POST /_search/scroll?scroll_id=" + page.path("_scroll_id").asText())) {
+              own.addAll(ids(page));
+              put(String.valueOf(random.nextInt(LISTINGS)));
+            }
+            assertThat(own).isNotEmpty().hasSameElementsAs(ids(page(pit, "'size': 99, " + part)));
+            scrolled.addAll(own);
+          }
+
+          assertThat(scrolled).hasSize(LISTINGS).doesNotHaveDuplicates();
+          assertThat(
+                  run.send(0, Caller.LOCAL, "POST /jobs/_search {'slice': {'id': 0, 'max': 2}}")
+                      .get()
+                      .status())
+              .isEqualTo(400);
+        });
+  }
+
+  private String open() {
+    return ok("POST /jobs/_search/point_in_time?keep_alive=1m").path("pit_id").asText();
+  }
+
+  private int status(String pit) {
+    return run.send(1, Caller.LOCAL, "POST /_search {'pit': {'id': '%s'}}".formatted(pit))
+        .get()
+        .status();
+  }
+
+  private JsonNode page(String pit, String rest) {
+    var answer =
+        run.send(
+                random.nextInt(2),
+                Caller.LOCAL,
+                "POST /_search {'pit': {'id': '%s'}, %s}".formatted(pit, rest))
+            .get();
+    assertThat(answer.status()).as("%s", answer).isEqualTo(200);
+    return answer.json();
+  }
+
+  private static List<String> ids(JsonNode page) {
+    return page.findValuesAsText("_id");
+  }
+
+  private void put(String id) {
+    ok(
+        "PUT /jobs/_doc/%s {'n': %d, 'title': 'nurse%s'}"
+            .formatted(id, random.nextInt(40), " night".repeat(random.nextInt(9))));
+  }
+
+  private void play(Runnable events) {
+    new BackupScript(
+            _ -> new SimCluster.Shape(3, 3, 1, 3, 3, 2),
+            started -> {
+              run = started;
+              IntStream.range(0, LISTINGS).forEach(id -> put(String.valueOf(id)));
+              events.run();
+            })
+        .run();
+  }
+
+  private JsonNode ok(String request) {
+    return run.ok(Caller.LOCAL, request);
+  }
+}
