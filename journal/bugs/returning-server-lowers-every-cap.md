@@ -12,6 +12,15 @@ Leaders then began to claim room as soon as the real counts came, while the bank
 
 **Fix.** A server stays out of the means until its first count. Its reports say when the bank has answered that count, and leaders claim no room until then. Filling ends only with a second proof of the bank, from after that.
 
-**A wrong guess.** At first only the second half was seen and fixed. The slowest write fell from 3.1 s to 1.6 s, and the ratio of 1.53 then gave the rest away.
+A third cause came out behind those. When the real counts came, every sum rose by a quarter, which the bank took for a load. So it called in the credit of every rare word, and edits waited for it. A change in the number of servers is now no trend.
 
-**Test.** `ReturningServerTest`, and `WatcherTest.norForItToGetItsRoomFromTheBank`.
+| Slowest write in three restarts, one run each | s |
+|---|--:|
+| Before | 3.1 |
+| Claims wait for the bank's answer (after kills, not clean stops) | 1.6 |
+| And no zeros are reported | 1.3 and 1.9 |
+| And a return is no load | 0.7 |
+
+Five servers of 5,000 listings, two routers and the client shared four cores of a busy machine.
+
+**Test.** `ReturningServerTest`, `TrendTest.norIsAServerThatReturns` and `WatcherTest.norForItToGetItsRoomFromTheBank`.

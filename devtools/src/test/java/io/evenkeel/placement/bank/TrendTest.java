@@ -24,6 +24,24 @@ class TrendTest {
     assertThat(creditLeftAfter(1, 2, 3, 4, 5)).isEqualTo(1);
   }
 
+  @Test
+  void norIsAServerThatReturns() {
+    servers.settle();
+    servers.restart(2);
+    servers.all.get(2).exact = false;
+    servers.open(0);
+    servers.settle();
+    Ledger ledger = servers.ledgers.getFirst();
+    int before = ledger.credit[ledger.list.slotOf(1)];
+
+    servers.all.get(2).exact = true;
+
+    for (int step = 0; step < 100; step++) {
+      servers.world.runFor(Duration.ofMillis(100));
+      assertThat(ledger.credit[ledger.list.slotOf(1)]).isGreaterThan(before / 2);
+    }
+  }
+
   /** The least part of the common word's credit that is left, once each server gains so many. */
   private double creditLeftAfter(int listings, long... words) {
     servers.settle();

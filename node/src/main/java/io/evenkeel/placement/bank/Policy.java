@@ -165,7 +165,7 @@ final class Policy {
       }
     }
     // The common words decide, or the listing of some hundred rare ones would pass for a load.
-    trend.see((long) Math.sqrt(squares), round.nowNanos);
+    trend.see((long) Math.sqrt(squares), servers, round.nowNanos);
     rarest = WordTally.ofRarestTracked(sums);
     proved = Math.max(leastFloor(), WordTally.ofRarestTracked(banks));
   }
