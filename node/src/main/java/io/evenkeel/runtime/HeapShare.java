@@ -7,7 +7,7 @@ package io.evenkeel.runtime;
  */
 public enum HeapShare {
   // Each has at most one byte in so many, and perhaps at most so many MiB.
-  FOLDS(4, 128),
+  FOLDS(4, 192),
   ANALYZERS(5),
   LARGE_ANSWERS(16),
   LARGE_PLANS(8),

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.base.Layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -289,13 +290,13 @@ class KernelAgreementTest {
         IntStream.range(0, count).mapToObj(i -> SmallIndex.listing(i, sources.apply(i))).toList();
     int large = count * 9 / 10;
     List<LiveSegment> first = new ArrayList<>(SmallIndex.deltas(schema, all.subList(0, large / 2)));
-    first = new ArrayList<>(SmallIndex.folded(first));
+    first = new ArrayList<>(SmallIndex.folded(first, Layout.LEAN));
     first.addAll(SmallIndex.deltas(schema, all.subList(large / 2, large - 20)));
     first = new ArrayList<>(SmallIndex.folded(killEvery(7, first)));
     // This fold carries most listings. More terms die in it than come, so some get new numbers.
     first.addAll(SmallIndex.deltas(schema, all.subList(large - 20, large)));
     List<LiveSegment> segments = new ArrayList<>(SmallIndex.folded(killEvery(53, first)));
-    segments.addAll(SmallIndex.folded(SmallIndex.deltas(schema, all.subList(large, count - 200))));
+    segments.addAll(SmallIndex.folded(SmallIndex.deltas(schema, all.subList(large, count - 200)), Layout.LEANEST));
     segments.addAll(
         SmallIndex.deltas(
             schema,

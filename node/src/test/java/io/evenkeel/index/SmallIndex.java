@@ -72,13 +72,17 @@ public final class SmallIndex {
 
   /** One base, or none if no slot is live. */
   public static List<LiveSegment> folded(List<LiveSegment> sources) {
+    return folded(sources, Layout.QUICK);
+  }
+
+  public static List<LiveSegment> folded(List<LiveSegment> sources, Layout layout) {
     if (sources.stream().allMatch(source -> source.liveCount() == 0)) {
       return List.of();
     }
     try {
       Path folder = Files.createTempDirectory("base");
       Base base =
-          Fold.write(sources, Layout.QUICK, folder.resolve("base"), new Cancellation()).base();
+          Fold.write(sources, layout, folder.resolve("base"), new Cancellation()).base();
       Files.delete(base.path());
       Files.delete(folder);
       return List.of(LiveSegment.of(base));

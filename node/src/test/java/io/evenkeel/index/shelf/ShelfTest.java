@@ -176,6 +176,18 @@ class ShelfTest {
   }
 
   @Test
+  void aLargeShelfIsCalmAtAHigherRate() {
+    var rate = new ChangeRate(0);
+    rate.add(1_000);
+    rate.update(0);
+    rate.grow(400_000);
+    assertThat(rate.pace()).isEqualTo(rate.perSecond());
+
+    rate.grow(3_600_000);
+    assertThat(rate.pace()).isEqualTo(rate.perSecond() / 10);
+  }
+
+  @Test
   void deltasStaySearchableUntilThereIsRoomToFoldThem() throws Exception {
     Process child =
         Tmpfs.run(
