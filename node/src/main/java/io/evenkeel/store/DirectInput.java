@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import java.lang.foreign.Arena;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
@@ -9,16 +10,21 @@ import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 
-/** Reads a finished file from its device, past the page cache, which it also leaves as it was. */
+/** Reads a finished file from its device, past the page cache, which it also leaves as it was. Confined to one thread. */
 final class DirectInput extends InputStream {
   /** A multiple of any file system's block, as each direct read must be. */
   private static final int READ_BYTES = 1 << 20;
 
   private final FileChannel file;
-  private final ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES).flip();
+  private final Arena arena;
+
+  /** Given one on the heap, Java 25.0.3 reads through a buffer of its own, and loses it each time. */
+  private final ByteBuffer buffer;
 
   DirectInput(Path path) throws IOException {
     file = FileChannel.open(path, READ, direct());
+    arena = Arena.ofConfined();
+    buffer = arena.allocate(READ_BYTES, READ_BYTES).asByteBuffer().flip();
   }
 
   /** The compiler warns of any mention of this option, and nothing can suppress that. */
@@ -66,6 +72,7 @@ final class DirectInput extends InputStream {
 
   @Override
   public void close() throws IOException {
+    arena.close();
     file.close();
   }
 }
