@@ -153,7 +153,7 @@ public final class MoveDriver {
       }
       led.values().forEach(group -> group.known.forgetDeleted(map));
     }
-    led.values().forEach(group -> group.known.limitTo(KNOWN_BYTES / led.size()));
+    shareKnownBytes();
     planSoon();
   }
 
@@ -246,8 +246,17 @@ public final class MoveDriver {
   }
 
   private LedGroup groupOf(int group) {
-    return led.computeIfAbsent(
-        group, _ -> new LedGroup(group, tools, KNOWN_BYTES / (led.size() + 1), forMoves));
+    LedGroup found = led.get(group);
+    if (found == null) {
+      found = led.computeIfAbsent(group, _ -> new LedGroup(group, tools, KNOWN_BYTES, forMoves));
+      shareKnownBytes();
+    }
+    return found;
+  }
+
+  private void shareKnownBytes() {
+    long each = KNOWN_BYTES / Math.max(1, led.size());
+    led.values().forEach(group -> group.known.limitTo(each));
   }
 
   /** Has each group that is not moving listings look for some to move. */
