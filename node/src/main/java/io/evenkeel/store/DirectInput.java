@@ -1,16 +1,19 @@
 package io.evenkeel.store;
 
-import java.lang.foreign.Arena;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 
-/** Reads a finished file from its device, past the page cache, which it also leaves as it was. Confined to one thread. */
+/**
+ * Reads a finished file from its device, past the page cache, which it also leaves as it was.
+ * Confined to one thread.
+ */
 final class DirectInput extends InputStream {
   /** A multiple of any file system's block, as each direct read must be. */
   private static final int READ_BYTES = 1 << 20;
@@ -18,7 +21,9 @@ final class DirectInput extends InputStream {
   private final FileChannel file;
   private final Arena arena;
 
-  /** Given one on the heap, Java 25.0.3 reads through a buffer of its own, and loses it each time. */
+  /**
+   * Given one on the heap, Java 25.0.3 reads through a buffer of its own, and loses it each time.
+   */
   private final ByteBuffer buffer;
 
   DirectInput(Path path) throws IOException {

@@ -1,10 +1,10 @@
 package io.evenkeel.index;
 
-import io.evenkeel.index.base.Layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.index.base.Layout;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.PhraseIndex;
@@ -296,7 +296,9 @@ class KernelAgreementTest {
     // This fold carries most listings. More terms die in it than come, so some get new numbers.
     first.addAll(SmallIndex.deltas(schema, all.subList(large - 20, large)));
     List<LiveSegment> segments = new ArrayList<>(SmallIndex.folded(killEvery(53, first)));
-    segments.addAll(SmallIndex.folded(SmallIndex.deltas(schema, all.subList(large, count - 200)), Layout.LEANEST));
+    segments.addAll(
+        SmallIndex.folded(
+            SmallIndex.deltas(schema, all.subList(large, count - 200)), Layout.LEANEST));
     segments.addAll(
         SmallIndex.deltas(
             schema,

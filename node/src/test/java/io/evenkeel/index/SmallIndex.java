@@ -81,8 +81,7 @@ public final class SmallIndex {
     }
     try {
       Path folder = Files.createTempDirectory("base");
-      Base base =
-          Fold.write(sources, layout, folder.resolve("base"), new Cancellation()).base();
+      Base base = Fold.write(sources, layout, folder.resolve("base"), new Cancellation()).base();
       Files.delete(base.path());
       Files.delete(folder);
       return List.of(LiveSegment.of(base));

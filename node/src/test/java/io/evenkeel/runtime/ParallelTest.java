@@ -21,7 +21,8 @@ class ParallelTest {
 
     Parallel.forEach(HUNDRED, i -> Parallel.forEach(HUNDRED, j -> done.add(100 * i + j)));
 
-    assertThat(done.stream().sorted().toList()).isEqualTo(IntStream.range(0, 10_000).boxed().toList());
+    assertThat(done.stream().sorted().toList())
+        .isEqualTo(IntStream.range(0, 10_000).boxed().toList());
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import io.evenkeel.index.segment.Memory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * at the same address while the copy has no room.
  */
 final class BaseFile {
-  private static final int BYTES_AT_ONCE = 4 << 20;
+  private static final int BYTES_AT_ONCE = 64 << 10;
 
   /**
    * Makes every change to an open file's memory. That takes many milliseconds, and its last holder
@@ -57,7 +58,7 @@ final class BaseFile {
       throw new NoMemoryException(footer.plainBytes());
     }
     MemorySegment memory = copy != null ? copy : Pages.ofFile(path, footer.plainBytes());
-    return new BaseFile(path, checked(path, memory, cancellation), copy != null, room);
+    return new BaseFile(path, checked(path, memory, room, cancellation), copy != null, room);
   }
 
   /** Gives null if there is no room. */
@@ -69,10 +70,11 @@ final class BaseFile {
   }
 
   /** Returns the memory, or else frees it and throws. */
-  private static MemorySegment checked(Path path, MemorySegment memory, Cancellation cancellation)
+  private static MemorySegment checked(
+      Path path, MemorySegment memory, CopyRoom room, Cancellation cancellation)
       throws IOException {
     try {
-      if (!isIntact(memory, cancellation)) {
+      if (!isIntact(memory, room, cancellation)) {
         throw Footer.unusable(path);
       }
       return memory;
@@ -96,7 +98,7 @@ final class BaseFile {
     if (other == null) {
       return;
     }
-    if (checksumIn(checked(path, other, new Cancellation())) != checksum
+    if (checksumIn(checked(path, other, room, new Cancellation())) != checksum
         || !Pages.move(other, memory)) {
       Pages.free(other);
       throw new IOException(path + " cannot be mapped again");
@@ -105,22 +107,19 @@ final class BaseFile {
   }
 
   boolean isIntact(Cancellation cancellation) {
-    return isIntact(memory, cancellation);
+    return isIntact(memory, room, cancellation);
   }
 
-  private static boolean isIntact(MemorySegment memory, Cancellation cancellation) {
+  private static boolean isIntact(MemorySegment memory, CopyRoom room, Cancellation cancellation) {
     long checked = memory.byteSize() - Integer.BYTES;
     try {
       var checksum = new CRC32C();
       // Copied first, because a disk that fails under a copy throws, and under a checksum kills.
-      byte[] part = new byte[(int) Math.min(checked, 64 << 10)];
-      for (long at = 0; at < checked; at += part.length) {
-        int length = (int) Math.min(part.length, checked - at);
-        MemorySegment.copy(memory, JAVA_BYTE, at, part, 0, length);
-        checksum.update(part, 0, length);
-        if (at % BYTES_AT_ONCE == 0) {
-          cancellation.check();
-        }
+      ByteBuffer safe = room.maps() ? ByteBuffer.allocate(BYTES_AT_ONCE) : null;
+      for (long at = 0; at < checked; at += BYTES_AT_ONCE) {
+        ByteBuffer part = memory.asSlice(at, Math.min(BYTES_AT_ONCE, checked - at)).asByteBuffer();
+        checksum.update(safe == null ? part : safe.clear().put(part).flip());
+        cancellation.check();
       }
       return (int) checksum.getValue() == checksumIn(memory);
     } catch (InternalError unreadable) {

@@ -1,5 +1,5 @@
 /**
- * The segment in a mapped file, and how it is written.
+ * The segment that has a file, and how it is written.
  *
  * <p>A <em>fold</em> writes the live listings of some segments as one base. {@code Contents}
  * describes the file, {@code KeyEntry} a term's postings, and {@code TokenUnits} a listing's text.
