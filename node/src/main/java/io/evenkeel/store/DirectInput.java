@@ -19,7 +19,7 @@ final class DirectInput extends InputStream {
   private static final int READ_BYTES = 1 << 20;
 
   private final FileChannel file;
-  private final Arena arena;
+  private final Arena arena = Arena.ofConfined();
 
   /**
    * Given one on the heap, Java 25.0.3 reads through a buffer of its own, and loses it each time.
@@ -28,7 +28,6 @@ final class DirectInput extends InputStream {
 
   DirectInput(Path path) throws IOException {
     file = FileChannel.open(path, READ, direct());
-    arena = Arena.ofConfined();
     buffer = arena.allocate(READ_BYTES, READ_BYTES).asByteBuffer().flip();
   }
 
