@@ -3,7 +3,7 @@
 #   docker build -t evenkeel -f evenkeel/conf/containers/Dockerfile evenkeel
 #
 # Only these files are copied, so that no settings folder can end up in an image.
-FROM eclipse-temurin:25-jre
+FROM eclipse-temurin:25-jdk
 COPY LICENSE *.jar /opt/evenkeel/
 COPY lib /opt/evenkeel/lib
 COPY bin /opt/evenkeel/bin
