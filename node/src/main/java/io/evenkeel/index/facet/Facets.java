@@ -200,7 +200,7 @@ public final class Facets {
   private TermBuckets count(AggPlan.Terms plan, Matches matches) {
     return plan.numeric()
         ? countNumbers(plan.field(), matches)
-        : keywords.count(plan, matches, scratch.budget);
+        : keywords.count(plan, matches, segments, scratch.budget);
   }
 
   /** The bucket whose key is {@code missing} has the listings without a value too. */

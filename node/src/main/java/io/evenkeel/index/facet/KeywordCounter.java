@@ -1,5 +1,6 @@
 package io.evenkeel.index.facet;
 
+import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.index.match.SearchBudget;
 import io.evenkeel.index.segment.KeywordNotes;
 import io.evenkeel.index.segment.Slots;
@@ -28,6 +29,11 @@ public final class KeywordCounter {
     FacetValue value() {
       return field.notes().value(field, number);
     }
+
+    /** Whether it is of the same keyword as another. */
+    boolean isOf(Stray other) {
+      return before == other.before && value().equals(other.value());
+    }
   }
 
   final JointCounter joint = new JointCounter();
@@ -37,9 +43,9 @@ public final class KeywordCounter {
   private final TokenBuffer buffer = new TokenBuffer();
 
   /** The buckets are valid until the next call. */
-  TermBuckets count(AggPlan.Terms plan, Matches matches, SearchBudget budget) {
+  TermBuckets count(AggPlan.Terms plan, Matches matches, List<ShownSegment> view, SearchBudget budget) {
     String name = plan.field();
-    TermField lead = lead(name, matches);
+    TermField lead = lead(name, matches, view);
     inLead.start(lead == null ? 0 : lead.size());
     List<Stray> strays = new ArrayList<>(0);
     for (Matches.Part part : matches.parts()) {
@@ -68,17 +74,31 @@ public final class KeywordCounter {
     return withStrays(lead, size, strays);
   }
 
-  private static @Nullable TermField lead(String name, Matches matches) {
+  /**
+   * Unless one base has all the matches, it is chosen among all that are searched. So it is the same
+   * from search to search, and the others' {@linkplain KeywordNotes#numberIn numbers in it} stay
+   * known. Nested objects are in segments of their own.
+   */
+  private static @Nullable TermField lead(String name, Matches matches, List<ShownSegment> view) {
     TermField lead = null;
     for (Matches.Part part : matches.parts()) {
-      TermField field = part.segment().terms(name);
-      if (field != null
-          && field.isNumberedInOrder()
-          && (lead == null || field.size() > lead.size())) {
-        lead = field;
-      }
+      lead = larger(lead, part.segment().terms(name));
     }
-    return lead;
+    if (lead != null && matches.parts().size() == 1) {
+      return lead;
+    }
+    TermField ofView = null;
+    for (int i = 0; i < view.size(); i++) {
+      ofView = larger(ofView, view.get(i).segment().terms(name));
+    }
+    return larger(ofView, lead);
+  }
+
+  /** Of those that are numbered in order. The first wins a tie. */
+  private static @Nullable TermField larger(@Nullable TermField lead, @Nullable TermField other) {
+    return other != null && other.isNumberedInOrder() && (lead == null || other.size() > lead.size())
+        ? other
+        : lead;
   }
 
   private void count(
@@ -163,7 +183,11 @@ public final class KeywordCounter {
 
   /** A stray's key is -1 minus its index. */
   private TermBuckets withStrays(@Nullable TermField lead, int leadSize, List<Stray> strays) {
-    strays.sort((a, b) -> Arrays.compareUnsigned(a.value().utf8(), b.value().utf8()));
+    strays.sort(
+        (a, b) ->
+            a.before != b.before
+                ? Integer.compare(a.before, b.before)
+                : Arrays.compareUnsigned(a.value().utf8(), b.value().utf8()));
     int[] keys = new int[leadSize + strays.size()];
     int[] counts = new int[keys.length];
     int size = 0;
@@ -173,8 +197,7 @@ public final class KeywordCounter {
         keys[size] = inLead.numbers[next];
         counts[size++] = inLead.counts[next++];
       } else {
-        size -=
-            stray > 0 && strays.get(stray - 1).value().equals(strays.get(stray).value()) ? 1 : 0;
+        size -= stray > 0 && strays.get(stray - 1).isOf(strays.get(stray)) ? 1 : 0;
         keys[size] = -1 - stray;
         counts[size++] += strays.get(stray++).count;
       }
