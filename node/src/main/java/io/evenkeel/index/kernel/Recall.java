@@ -50,7 +50,11 @@ final class Recall {
   private final class Choice {
     final Node query;
     final long fingerprint;
-    final int credit;
+    final boolean affordable;
+
+    /** Whether it may be known, or is worth knowing. */
+    final boolean sought;
+
     byte @Nullable [] bytes;
     boolean used;
     boolean kept;
@@ -58,11 +62,13 @@ final class Recall {
     Choice(Node query) {
       this.query = query;
       fingerprint = Fingerprints.of(query);
-      credit = fingerprint == Fingerprints.NONE ? 0 : reuse.repeats.credit(fingerprint);
+      int standing = fingerprint == Fingerprints.NONE ? 0 : reuse.repeats.standing(fingerprint);
+      affordable = Repeats.creditOf(standing) >= reuse.priceMicros();
+      sought = affordable || Repeats.isKept(standing);
     }
 
     @Nullable KnownMatches find(ShownSegment shown, Compiler compiler, Scratch scratch) {
-      if (credit == 0) {
+      if (!sought) {
         return null;
       }
       byte[] key = bytes == null ? PlanCodec.encode(query) : bytes;
@@ -72,7 +78,7 @@ final class Recall {
       used |= known != null;
       boolean wanted =
           known == null
-              ? credit >= reuse.priceMicros() && key.length <= LONGEST_QUERY_BYTES
+              ? affordable && key.length <= LONGEST_QUERY_BYTES
               : lacksOrder(known);
       // A view that shows little of a base, as a cover's does, would gain little.
       return wanted && shown.slots().count() >= base.size() / 4 * 3
@@ -107,13 +113,13 @@ final class Recall {
 
     /** Keeping spends the credit, so that a query which the cache drops is not kept every time. */
     void note(int micros) {
-      if (kept || (micros > LONGEST_MICROS && credit > 0)) {
-        reuse.repeats.set(fingerprint, 1);
+      if (kept) {
+        reuse.repeats.set(fingerprint, USE_MICROS / 2, true);
       } else if (used) {
-        reuse.repeats.add(fingerprint, USE_MICROS);
+        reuse.repeats.add(fingerprint, USE_MICROS, true);
       } else if (fingerprint != Fingerprints.NONE && micros > 0 && micros <= LONGEST_MICROS) {
         // However dear, a query has shown that it recurs only once it has come twice.
-        reuse.repeats.add(fingerprint, Math.min(micros, reuse.priceMicros() / 2 + 1));
+        reuse.repeats.add(fingerprint, Math.min(micros, reuse.priceMicros() / 2 + 1), false);
       }
     }
   }
@@ -165,7 +171,7 @@ final class Recall {
 
   /** What is known of the search in a segment, which it may work out now. */
   @Nullable Found find(ShownSegment shown, Compiler compiler, Scratch scratch) {
-    if ((whole.credit == 0 && (lead == null || lead.credit == 0))
+    if (!(whole.sought || (lead != null && lead.sought))
         || !isWorthKnowing(shown.segment())) {
       return null;
     }

@@ -8,37 +8,44 @@ package io.evenkeel.index.kernel;
 final class Repeats {
   private static final int PLACE_BITS = 17;
   private static final int MOST_CREDIT = (1 << 10) - 1;
+  private static final int KEPT = MOST_CREDIT + 1;
+  private static final int STANDING = KEPT | MOST_CREDIT;
 
-  /** Some bits of a fingerprint, above the credit. */
+  /** Some bits of a fingerprint, above its <em>standing</em>: its credit, and whether it is kept. */
   private final int[] places = new int[1 << PLACE_BITS];
 
   private static int placeOf(long fingerprint) {
     return (int) (fingerprint >>> -PLACE_BITS);
   }
 
-  private static int markOf(long fingerprint) {
-    return (int) fingerprint & ~MOST_CREDIT;
+  /** It is 0 for a query that has not come before, or has lost its place. */
+  int standing(long fingerprint) {
+    int held = places[placeOf(fingerprint)];
+    return ((held ^ (int) fingerprint) & ~STANDING) == 0 ? held & STANDING : 0;
   }
 
-  /** In microseconds. It is 0 for a query that has not come before, or has lost its place. */
-  int credit(long fingerprint) {
-    int held = places[placeOf(fingerprint)];
-    return (held & ~MOST_CREDIT) == markOf(fingerprint) ? held & MOST_CREDIT : 0;
+  /** In microseconds. */
+  static int creditOf(int standing) {
+    return standing & MOST_CREDIT;
   }
 
-  void add(long fingerprint, int micros) {
+  /** Whether its matches were known when it last came. */
+  static boolean isKept(int standing) {
+    return (standing & KEPT) != 0;
+  }
+
+  void add(long fingerprint, int micros, boolean kept) {
     int held = places[placeOf(fingerprint)];
-    int credit = held & MOST_CREDIT;
-    if ((held & ~MOST_CREDIT) == markOf(fingerprint)) {
-      set(fingerprint, credit + micros);
-    } else if (credit > micros) {
+    int own = standing(fingerprint);
+    if (own == 0 && creditOf(held) > micros) {
       places[placeOf(fingerprint)] = held - micros;
     } else {
-      set(fingerprint, micros);
+      set(fingerprint, creditOf(own) + micros, kept);
     }
   }
 
-  void set(long fingerprint, int micros) {
-    places[placeOf(fingerprint)] = markOf(fingerprint) | Math.min(micros, MOST_CREDIT);
+  void set(long fingerprint, int micros, boolean kept) {
+    places[placeOf(fingerprint)] =
+        ((int) fingerprint & ~STANDING) | (kept ? KEPT : 0) | Math.min(micros, MOST_CREDIT);
   }
 }

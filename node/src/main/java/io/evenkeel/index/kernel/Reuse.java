@@ -22,7 +22,7 @@ public final class Reuse {
 
   /** That of this server's searches. */
   public static final Reuse OF_PROCESS =
-      new Reuse(Runtime.getRuntime().maxMemory() / 16, CHEAP_MICROS);
+      new Reuse(Runtime.getRuntime().maxMemory() / 10, CHEAP_MICROS);
 
   private static final int LEAST_PRICE_MICROS = 32;
   private static final int MOST_PRICE_MICROS = 800;
