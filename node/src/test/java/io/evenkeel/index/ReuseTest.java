@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,24 @@ class ReuseTest {
     }
 
     assertThat(reuse.bytes()).isZero();
+  }
+
+  @Test
+  void keepsWordsThatComeUnderOtherFiltersUnlessThoseLeaveLittle() {
+    List<ShownSegment> view = shown(base(new Random(1), 0, 17_000));
+    var reuse = new Reuse(1 << 20, NONE_IS_CHEAP);
+    List<Node> words = List.of(new Node.Term("body", "w1", 2, 9));
+    Consumer<Node> search =
+        filter -> {
+          var plan = Plan.of(new Node.Bool(words, List.of(), List.of(filter), List.of(), 0), 3);
+          assertThat(Kernel.search(view, plan, reuse)).isEqualTo(Kernel.search(view, plan));
+        };
+
+    IntStream.range(0, 9).forEach(i -> search.accept(new Node.TermSet("_id", List.of("id" + i))));
+    assertThat(reuse.bytes()).isZero();
+
+    IntStream.range(0, 9).forEach(i -> search.accept(new Node.NumberRange("pay", i, 1L << 40)));
+    assertThat(reuse.uses()).isEqualTo(8);
   }
 
   private static void compare(

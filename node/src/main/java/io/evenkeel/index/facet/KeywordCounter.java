@@ -1,8 +1,8 @@
 package io.evenkeel.index.facet;
 
-import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.index.match.SearchBudget;
 import io.evenkeel.index.segment.KeywordNotes;
+import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.SmallFacet;
 import io.evenkeel.index.segment.TermField;
@@ -36,6 +36,9 @@ public final class KeywordCounter {
     }
   }
 
+  /** The counts of a field with more would take much room, and save little. */
+  private static final int MOST_KNOWN_KEYWORDS = 1 << 16;
+
   final JointCounter joint = new JointCounter();
   private final OrdinalCounts inLead = new OrdinalCounts();
   private final OrdinalCounts inOther = new OrdinalCounts();
@@ -43,7 +46,8 @@ public final class KeywordCounter {
   private final TokenBuffer buffer = new TokenBuffer();
 
   /** The buckets are valid until the next call. */
-  TermBuckets count(AggPlan.Terms plan, Matches matches, List<ShownSegment> view, SearchBudget budget) {
+  TermBuckets count(
+      AggPlan.Terms plan, Matches matches, List<ShownSegment> view, SearchBudget budget) {
     String name = plan.field();
     TermField lead = lead(name, matches, view);
     inLead.start(lead == null ? 0 : lead.size());
@@ -75,9 +79,9 @@ public final class KeywordCounter {
   }
 
   /**
-   * Unless one base has all the matches, it is chosen among all that are searched. So it is the same
-   * from search to search, and the others' {@linkplain KeywordNotes#numberIn numbers in it} stay
-   * known. Nested objects are in segments of their own.
+   * Unless one base has all the matches, it is chosen among all that are searched. So it is the
+   * same from search to search, and the others' {@linkplain KeywordNotes#numberIn numbers in it}
+   * stay known. Nested objects are in segments of their own.
    */
   private static @Nullable TermField lead(String name, Matches matches, List<ShownSegment> view) {
     TermField lead = null;
@@ -96,7 +100,9 @@ public final class KeywordCounter {
 
   /** Of those that are numbered in order. The first wins a tie. */
   private static @Nullable TermField larger(@Nullable TermField lead, @Nullable TermField other) {
-    return other != null && other.isNumberedInOrder() && (lead == null || other.size() > lead.size())
+    return other != null
+            && other.isNumberedInOrder()
+            && (lead == null || other.size() > lead.size())
         ? other
         : lead;
   }
@@ -104,7 +110,7 @@ public final class KeywordCounter {
   private void count(
       String name, TermField field, Matches.Part part, OrdinalCounts tally, SearchBudget budget) {
     var key = new SmallFacet.Key(name, List.of());
-    KnownCounts known = part.known(key);
+    KnownCounts known = field.size() > MOST_KNOWN_KEYWORDS ? null : part.known(key);
     if (known == null) {
       count(name, field, part, 1, tally, budget);
       return;

@@ -25,7 +25,7 @@ final class Fingerprints {
       case Node.Distance n ->
           mix(mix(mix(3, bits(n.latitude())), bits(n.longitude())), bits(n.meters()));
       case Node.NumberRange n -> mix(mix(4, n.min()), n.max());
-      case Node.Phrase n -> n.slop() == 0 ? phrase(n) : NONE;
+      case Node.Phrase n -> phrase(n);
       case Node.Constant n -> mix(of(n.filter()), 5);
       case Node.All _, Node.Exists _, Node.Box _, Node.NumberSet _ -> mix(6, node.hashCode());
       case Node.Synonyms _, Node.Prefix _, Node.Fuzzy _ -> mix(7, node.hashCode());
@@ -41,10 +41,13 @@ final class Fingerprints {
     return hash;
   }
 
+  /** Lucene runs some with slop or stacked words, and a long text can take those past a limit. */
   private static long phrase(Node.Phrase phrase) {
-    long hash = mix(9, Float.floatToRawIntBits(phrase.weight()));
-    for (int i = 0; i < phrase.words().size(); i++) {
-      hash = mix(hash, phrase.words().get(i).text().hashCode());
+    long hash = phrase.slop() > 0 ? NONE : mix(9, Float.floatToRawIntBits(phrase.weight()));
+    List<Node.Phrase.Word> words = phrase.words();
+    for (int i = 0; i < words.size(); i++) {
+      boolean stacked = i > 0 && words.get(i).position() <= words.get(i - 1).position();
+      hash = stacked ? NONE : mix(hash, words.get(i).text().hashCode());
     }
     return hash;
   }

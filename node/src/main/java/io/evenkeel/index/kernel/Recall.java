@@ -24,8 +24,13 @@ final class Recall {
   /** About what a use saves. */
   private static final int USE_MICROS = 48;
 
-  /** Keeping a query may double one search's time, which must not take it past its limit. */
-  private static final int LONGEST_MICROS = 200_000;
+  /**
+   * Keeping a lead takes longer than the search that it is kept for. So that search must be far
+   * from its limit on time, and its filters must leave one slot in so many.
+   */
+  private static final long LONGEST_MICROS = 100_000;
+
+  private static final int MOST_NARROWING = 8;
 
   private static final int LONGEST_QUERY_BYTES = 2048;
 
@@ -77,13 +82,26 @@ final class Recall {
       KnownMatches known = reuse.find(new Reuse.Key(base, fingerprint, key));
       used |= known != null;
       boolean wanted =
-          known == null
-              ? affordable && key.length <= LONGEST_QUERY_BYTES
-              : lacksOrder(known);
-      // A view that shows little of a base, as a cover's does, would gain little.
-      return wanted && shown.slots().count() >= base.size() / 4 * 3
+          known == null ? affordable && key.length <= LONGEST_QUERY_BYTES : lacksOrder(known);
+      return wanted && isLittleMoreWork(shown, compiler, scratch)
           ? learn(known, key, shown, compiler, scratch)
           : known;
+    }
+
+    /** Whether the search reads much of what keeping would. A cover sees little of its bases. */
+    private boolean isLittleMoreWork(ShownSegment shown, Compiler compiler, Scratch scratch) {
+      int slots = shown.segment().size();
+      if (shown.slots().count() < slots / 4 * 3 || whole.fingerprint == Fingerprints.NONE) {
+        return false;
+      } else if (equals(whole)) {
+        return true;
+      }
+      var mark = scratch.mark();
+      Slots passing = scratch.sets.take();
+      compiler.compile(besideLead(), shown.segment(), false).match(shown.slots(), passing);
+      boolean many = passing.count() >= slots / MOST_NARROWING;
+      scratch.release(mark);
+      return many;
     }
 
     private KnownMatches learn(
@@ -117,7 +135,7 @@ final class Recall {
         reuse.repeats.set(fingerprint, USE_MICROS / 2, true);
       } else if (used) {
         reuse.repeats.add(fingerprint, USE_MICROS, true);
-      } else if (fingerprint != Fingerprints.NONE && micros > 0 && micros <= LONGEST_MICROS) {
+      } else if (fingerprint != Fingerprints.NONE && micros > 0) {
         // However dear, a query has shown that it recurs only once it has come twice.
         reuse.repeats.add(fingerprint, Math.min(micros, reuse.priceMicros() / 2 + 1), false);
       }
@@ -171,8 +189,7 @@ final class Recall {
 
   /** What is known of the search in a segment, which it may work out now. */
   @Nullable Found find(ShownSegment shown, Compiler compiler, Scratch scratch) {
-    if (!(whole.sought || (lead != null && lead.sought))
-        || !isWorthKnowing(shown.segment())) {
+    if (!(whole.sought || (lead != null && lead.sought)) || !isWorthKnowing(shown.segment())) {
       return null;
     }
     KnownMatches known = whole.find(shown, compiler, scratch);
@@ -198,8 +215,8 @@ final class Recall {
 
   /** Credits the query with the time that the search has taken for each base. */
   void end() {
-    long each = (Platform.nanoTime() - startNanos) / 1000 / bases;
-    int micros = (int) Math.min(Integer.MAX_VALUE, each - reuse.cheapMicros);
+    long took = (Platform.nanoTime() - startNanos) / 1000;
+    int micros = took > LONGEST_MICROS ? 0 : (int) took / bases - reuse.cheapMicros;
     whole.note(micros);
     if (lead != null && !whole.used && !whole.kept) {
       lead.note(micros);

@@ -11,7 +11,9 @@ final class Repeats {
   private static final int KEPT = MOST_CREDIT + 1;
   private static final int STANDING = KEPT | MOST_CREDIT;
 
-  /** Some bits of a fingerprint, above its <em>standing</em>: its credit, and whether it is kept. */
+  /**
+   * Some bits of a fingerprint, above its <em>standing</em>: its credit, and whether it is kept.
+   */
   private final int[] places = new int[1 << PLACE_BITS];
 
   private static int placeOf(long fingerprint) {

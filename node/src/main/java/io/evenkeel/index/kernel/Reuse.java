@@ -2,6 +2,8 @@ package io.evenkeel.index.kernel;
 
 import io.evenkeel.index.segment.PackedSlots;
 import io.evenkeel.index.segment.Segment;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -23,6 +25,19 @@ public final class Reuse {
   /** That of this server's searches. */
   public static final Reuse OF_PROCESS =
       new Reuse(Runtime.getRuntime().maxMemory() / 10, CHEAP_MICROS);
+
+  static {
+    CounterWithCallback.builder()
+        .name("evenkeel_index_reused_matches_total")
+        .help("Searches of a base whose matches were known from earlier ones.")
+        .callback(counter -> counter.call((double) OF_PROCESS.uses()))
+        .register();
+    GaugeWithCallback.builder()
+        .name("evenkeel_index_known_matches_bytes")
+        .help("What the matches of repeated queries take of the heap.")
+        .callback(gauge -> gauge.call((double) OF_PROCESS.bytes()))
+        .register();
+  }
 
   private static final int LEAST_PRICE_MICROS = 32;
   private static final int MOST_PRICE_MICROS = 800;
