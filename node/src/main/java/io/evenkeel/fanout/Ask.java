@@ -5,8 +5,8 @@ import io.evenkeel.fanout.Protocol.AskShares;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.index.Share;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.Lateness;
-import io.evenkeel.runtime.RetryBudget;
+import io.evenkeel.runtime.HedgePolicy.Decision;
+import io.evenkeel.runtime.HedgePolicy.Kind;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,8 @@ final class Ask {
           .withoutExemplars()
           .register();
 
-  /** A request counts as stuck this many times sooner if its peer ignores pings too. */
-  private static final int SILENT_HASTE = 3;
+  /** A server is pinged once a request has been out for this many frames. */
+  private static final int QUIET_FRAMES = 3;
 
   /** A larger one is not covered for a full queue, as the covers' copies would fill the others. */
   private static final int LARGE_FRAME_BYTES = 1 << 20;
@@ -81,18 +81,23 @@ final class Ask {
 
   void check() {
     peers.loop.requireInLoop();
-    long ageNanos = exchange.ageNanos();
-    if (!settled && open && ageNanos >= Lateness.GRACE_NANOS) {
-      double allowances = gather.allowancesTaken(ageNanos, 1, peers.lateness.isLate(address));
-
-      if (allowances >= 1 || ageNanos >= 3 * gather.frame.tick().periodNanos()) {
-        peers.lateness.suspect(address);
+    if (!settled && open) {
+      Decision decision = exchange.judge(Kind.SEARCH);
+      if (decision != Decision.WAIT
+          || exchange.ageNanos() >= QUIET_FRAMES * gather.frame.tick().periodNanos()) {
+        peers.detector.watch(address);
       }
       var _ = peers.detours.find(server); // So that one is known by the time the server is lost.
-      if (peers.lateness.isLost(address)) {
+      if (decision == Decision.FAIL_OVER) {
         failed(false);
-      } else if (allowances >= 1) {
-        hedge(ageNanos, allowances);
+      } else if (decision != Decision.WAIT) {
+        noteOverdue();
+      }
+      if (decision == Decision.HEDGE && second == null && mayHedge()) {
+        HEDGED.inc();
+        peers.times.count(Event.HEDGED, 1);
+        second = new Attempt(gather, this);
+        peers.budget.spend(Relief.costOfCovers(gather.weight, second.start(shares)));
       }
     }
     if (second != null && matters()) {
@@ -100,46 +105,20 @@ final class Ask {
     }
   }
 
-  private void hedge(long ageNanos, double allowancesTaken) {
+  private void noteOverdue() {
     if (!overdue) {
       overdue = true;
-      peers.times.count(Event.OVERDUE, 1);
-      peers.get(server).overdue++;
-      peers.get(server).owed++;
-      peers.get(server).overdueAtNanos = peers.loop.nowNanos();
       exchange.holdAgainstReceiver();
-    }
-    double weight = gather.weight;
-    int haste = gather.isSilent(address) ? SILENT_HASTE : 1;
-    boolean stuck = attempt.parent() == null && gather.isStuck(haste * ageNanos);
-
-    if (second == null
-        && (stuck || (!gather.frame.isDrill() && gather.hold.isNone()))
-        && isAffordable(weight, stuck, allowancesTaken)) {
-      HEDGED.inc();
-      peers.times.count(Event.HEDGED, 1);
-      second = new Attempt(gather, this);
-      double cost = gather.relief.costOfCovers(weight, second.start(shares));
-      if (stuck) {
-        peers.budget.spendOnStuck(cost);
-      } else {
-        peers.budget.spend(cost);
-      }
+      peers.times.count(Event.OVERDUE, 1);
+      peers.get(server).becameOverdue(peers.loop.nowNanos());
     }
   }
 
-  /**
-   * While the servers have no time to spare, a peer that answers pings is late only because it has
-   * a queue, and asking twice would lengthen the others'. Otherwise older frames get at the budget
-   * first, and hopeless ones can keep it empty for seconds, so a stuck request has a reserve.
-   */
-  private boolean isAffordable(double weight, boolean stuck, double allowancesTaken) {
-    RetryBudget budget = peers.budget;
-    boolean full = peers.areSaturated() || (gather.isStrained() && !stuck);
-    if (full && !gather.isSilent(address)) {
-      return budget.hasEarned(weight);
-    }
-    return stuck ? budget.allowsForStuck() : budget.allows(allowancesTaken);
+  /** Nobody waits for a drill, and a {@link Hold} is worth waiting for. */
+  private boolean mayHedge() {
+    return (!gather.frame.isDrill() && gather.hold.isNone())
+        || exchange.isStuck()
+        || peers.detector.isDown(address);
   }
 
   /** A request that lost its race was cancelled, and its refusal shows how slow its server is. */
@@ -182,7 +161,7 @@ final class Ask {
     open = false;
     answered = true;
     second = null;
-    exchange.accept(got);
+    exchange.accept(got, Kind.SEARCH);
     peers.outages.answered(gather.frame.indexId(), shares, got.leftOut());
     gather.failed(address, got.leftOut(), false);
     settle(got.leftOut());
@@ -192,6 +171,7 @@ final class Ask {
   void decide() {
     peers.loop.requireInLoop();
     if (second != null && second.isSettled() && (!open || second.isComplete())) {
+      peers.times.count(Event.HEDGES_WON, open && !settled ? 1 : 0);
       settle(List.of());
     }
   }

@@ -6,7 +6,6 @@ import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.Lateness;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -94,7 +93,7 @@ final class Attempt {
       asks.get(i).check();
     }
     long waitedNanos = gather.ageNanos() - postponedAtNanos;
-    if (!postponed.isEmpty() && waitedNanos >= 5 * Lateness.GRACE_NANOS && matters()) {
+    if (!postponed.isEmpty() && waitedNanos >= peers.timing.retryNanos() && matters()) {
       List<Share> shares = List.copyOf(postponed);
       postponed.clear();
       shares.forEach(gather::forgiveFailures);
@@ -198,13 +197,13 @@ final class Attempt {
       Address address = peers.address(server);
       boolean unfit =
           isRelieved(server)
-              || peers.lateness.isSilent(address)
+              || peers.detector.isDown(address)
               || (server == share.owner() && gather.cut.standIns().containsKey(share));
       int rank =
-          (unfit ? 4 : peers.lateness.isLate(address) ? 2 : 0)
+          (unfit ? 4 : !peers.detector.isHealthy(address) ? 2 : 0)
               + (map.serves(server, group) ? 0 : 1);
       boolean better = rank < bestRank || (rank == bestRank && quickest.compare(server, best) < 0);
-      if (better && mayAsk(address, share) && !peers.lateness.isLost(address)) {
+      if (better && mayAsk(address, share) && !peers.detector.isLost(address)) {
         best = server;
         bestRank = rank;
       }
@@ -268,7 +267,7 @@ final class Attempt {
             || gather.cut.tiers() > 0
             || gather.metFullQueue
             || peers.outages.meet(gather.frame.indexId(), share)
-            || waitedNanos(share) >= peers.lateness.patienceNanos();
+            || waitedNanos(share) >= peers.detector.patienceNanos();
     (hopeless ? givenUp : postponed).add(share);
   }
 
@@ -278,7 +277,7 @@ final class Attempt {
   private long waitedNanos(Share share) {
     boolean anyLost =
         candidates(peers.map().group(share.group())).stream()
-            .anyMatch(server -> peers.lateness.isLost(peers.address(server)));
+            .anyMatch(server -> peers.detector.isLost(peers.address(server)));
     return gather.ageNanos() - (anyLost ? 0 : firstPostponedAtNanos);
   }
 

@@ -48,7 +48,7 @@ final class Detours {
   @Nullable Address find(int server) {
     loop.requireInLoop();
     ServerInfo target = maps.current().server(server);
-    if (!target.live() || !calls.lateness().isGone(target.address())) {
+    if (!target.live() || !calls.detector().isDown(target.address())) {
       return null;
     }
     long now = loop.nowNanos();
@@ -69,7 +69,7 @@ final class Detours {
     for (int seen = 0, probed = 0; seen < servers.size() && probed < PROBES_AT_ONCE; seen++) {
       way.lastBetween = (way.lastBetween + 1) % servers.size();
       ServerInfo between = servers.get(way.lastBetween);
-      if (between.live() && !calls.lateness().isSilent(between.address())) {
+      if (between.live() && !calls.detector().isDown(between.address())) {
         probe(way, DetourNetwork.through(between.address(), target.address()));
         probed++;
       }

@@ -10,8 +10,11 @@ import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.PeerGlossary;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.CallException;
+import io.evenkeel.runtime.FailureDetector;
 import io.evenkeel.runtime.Futures;
-import io.evenkeel.runtime.Lateness;
+import io.evenkeel.runtime.HedgePolicy.Decision;
+import io.evenkeel.runtime.HedgePolicy.Kind;
+import io.evenkeel.runtime.HedgePolicy.Pending;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +36,7 @@ final class Exchange {
   private final long leftAtNanos;
 
   private @Nullable PeerGlossary glossary;
-  private Lateness.@Nullable Debt debt;
+  private FailureDetector.@Nullable Debt debt;
   private @Nullable Reply reply;
   private boolean ended;
 
@@ -107,14 +110,14 @@ final class Exchange {
       gather.metFullQueue |= got.queueFull();
       peers.maps.heard(to, got.newestMap());
       // If this node is behind with its messages, every pong is late, and asking others adds more.
-      peers.lateness.heard(to);
+      peers.detector.heard(to);
       travelNanos = peers.loop.nowNanos() - leftAtNanos - got.heldNanos();
       peers.times.took(Stage.TRAVEL, travelNanos);
       peers.heard(link, regular ? got.load() : Load.UNKNOWN);
     } else if (failure != null
         && Futures.cause(failure) instanceof CallException call
         && call.kind() == CallException.Kind.UNREACHABLE) {
-      peers.lateness.unreachable(to);
+      peers.detector.unreachable(to);
     }
   }
 
@@ -126,16 +129,41 @@ final class Exchange {
     return gather.ageNanos() - sentAtNanos;
   }
 
-  /** For how long its receiver has sent no reply, to this or any other request. */
+  /** For how much of its age its receiver has sent no reply, to this or any other request. */
   long quietNanos() {
     return Math.min(ageNanos(), peers.loop.nowNanos() - link.heardAtNanos);
   }
 
-  /** Makes its receiver late until it ends. A costly frame's time says too little for that. */
+  /** Whether it has taken so long that it may be lost. A costly frame may take any time. */
+  boolean isStuck() {
+    return !gather.frame.costly()
+        && ageNanos() - peers.usualNanos >= peers.timing.hedging().stuckNanos();
+  }
+
+  Decision judge(Kind kind) {
+    peers.loop.requireInLoop();
+    int hops = (1 + (kind == Kind.RELAY ? gather.cut.tiers() : 0)) * gather.stride();
+    if (ageNanos() < peers.timing.hedging().eager().graceNanos()) {
+      return Decision.WAIT;
+    }
+    var pending =
+        new Pending(
+            kind,
+            hops,
+            ageNanos(),
+            quietNanos(),
+            gather.medianNanos(),
+            gather.isInNoQueue(),
+            isStuck(),
+            peers.areSaturated());
+    return peers.timing.hedging().decide(pending, peers.detector.stateOf(to), peers.budget.funds());
+  }
+
+  /** Makes its receiver slow until it ends. A costly frame's time says too little for that. */
   void holdAgainstReceiver() {
     peers.loop.requireInLoop();
-    if (debt == null && !gather.frame.costly()) {
-      debt = peers.lateness.overdue(to);
+    if (debt == null && !ended && !gather.frame.costly()) {
+      debt = peers.detector.overdue(to);
     }
   }
 
@@ -144,10 +172,12 @@ final class Exchange {
   }
 
   /** Takes the reply for the merge. */
-  void accept(Reply got) {
+  void accept(Reply got, Kind kind) {
     peers.loop.requireInLoop();
     reply = got;
     gather.lastPeer = to;
+    gather.path =
+        CriticalPath.of(got, kind == Kind.RELAY, leftAtNanos - gather.leftAtNanos, travelNanos);
     learnGlossary(got);
     if (got.coverage().slowest() >= 0) { // A relay may have heard from nobody.
       gather.slowest = got.coverage().slowest();

@@ -33,7 +33,6 @@ public final class FanOut {
   private static final int LARGE_BYTES = 64 << 10;
 
   private static final long NO_TICK = Long.MIN_VALUE;
-  private static final Duration CHECK_PERIOD = Duration.ofMillis(5);
 
   // A relay is behind if about that many of its last frames have waited this long past their tick.
   private static final int FRAMES_AVERAGED = 16;
@@ -79,7 +78,7 @@ public final class FanOut {
     this.role = role;
     log = new FanOutLog(role.name().toLowerCase(Locale.ROOT), peers);
     loop = peers.loop;
-    pace = new Pace(lane, loop.nowNanos());
+    pace = new Pace(lane, peers.timing, loop.nowNanos());
   }
 
   /** The servers in the scope that own a share. Call it on the loop. */
@@ -235,7 +234,10 @@ public final class FanOut {
       pace.setStride(Math.max(relayed.tick().stride(), peers.ownStride.ticks()));
     }
 
-    if (relayed != null && !relayed.demand().equals(Demand.NONE) && completes(relayed.tick())) {
+    if (relayed != null
+        && (role == Role.RELAY || !pace.skipsTick(2))
+        && !relayed.demand().equals(Demand.NONE)
+        && completes(relayed.tick())) {
       loop.execute(() -> sendWhatWaits(relayed.tick().number()));
     } else if (relayed != null && relayed.isDrill()) {
       loop.execute(
@@ -278,6 +280,8 @@ public final class FanOut {
     } else if (role == Role.ROUTER && lastTiers == 0) {
       return sendAfter(
           pace.untilGapEnds(loop.nowNanos(), peers.credit.load(), lastOwners), NO_TICK);
+    } else if (pace.skipsTick(lastTiers)) {
+      return sendAfter(pace.untilRootGapEnds(loop.nowNanos()), NO_TICK);
     }
     long sharedNanos = topology.sharedNanos();
     Tick due = pace.dueTick(sharedNanos, lastTiers);
@@ -321,7 +325,7 @@ public final class FanOut {
         new Gather(
             peers, lane, batch, cut.with(batch.kind.scope(), covers), flight, this::sendSoon);
     if (out.isEmpty()) {
-      loop.schedule(CHECK_PERIOD, this::check);
+      peers.watched.checkAfter(peers.checkNanos(), this::check);
     }
     out.add(gather);
     gather.start(drill);
@@ -357,7 +361,8 @@ public final class FanOut {
             .findFirst()
             .orElse(0);
     return Math.max(
-        role == Role.RELAY ? peers.usualCounted.nanos() : 0, oldestNanos / (2 << lastTiers));
+        role == Role.RELAY ? peers.usualCounted.nanos() : 0,
+        Math.min(oldestNanos / (2 << lastTiers), Stride.longestUsefulNanos(peers.perSecond())));
   }
 
   private void check() {
@@ -373,7 +378,7 @@ public final class FanOut {
     out.stream().filter(gather -> gather.done).forEach(log::ended);
     out.removeIf(gather -> gather.done);
     if (!out.isEmpty()) {
-      loop.schedule(CHECK_PERIOD, this::check);
+      peers.watched.checkAfter(peers.checkNanos(), this::check);
     }
   }
 }

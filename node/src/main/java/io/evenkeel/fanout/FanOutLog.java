@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 
 import io.evenkeel.fanout.FanOutTimes.Stage;
 import io.evenkeel.runtime.Address;
+import io.prometheus.metrics.core.metrics.Counter;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +21,21 @@ final class FanOutLog {
   private static final long PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int SLOW_MILLIS = 25;
   private static final int NAMED = 3;
+
+  private static final Counter PATH_SECONDS =
+      Counter.builder()
+          .name("evenkeel_frame_path_seconds")
+          .help("Where the time of cheap frames' last answers went, by how long they took in all")
+          .labelNames("role", "took", "part")
+          .withoutExemplars()
+          .register();
+  private static final Counter PATHS =
+      Counter.builder()
+          .name("evenkeel_path_frames")
+          .help("The frames that evenkeel_frame_path_seconds is of")
+          .labelNames("role", "took")
+          .withoutExemplars()
+          .register();
 
   private final String role;
   private final Peers peers;
@@ -37,6 +54,7 @@ final class FanOutLog {
     if (frame.frame.costly() || frame.lastPeer == null) {
       return;
     }
+    export(frame.wholePath());
     timesLast.merge(frame.lastPeer, 1, Integer::sum);
     long nanos = peers.loop.nowNanos() - loggedAtNanos;
     if (nanos >= PERIOD_NANOS) {
@@ -51,6 +69,18 @@ final class FanOutLog {
       }
       loggedAtNanos += nanos;
       timesLast.clear();
+    }
+  }
+
+  private void export(CriticalPath path) {
+    long[] micros = path.parts();
+    long millis = Arrays.stream(micros).sum() / 1000;
+    String took = millis < 40 ? "under_40ms" : millis < 80 ? "under_80ms" : "longer";
+    PATHS.labelValues(role, took).inc();
+    for (int i = 0; i < micros.length; i++) {
+      PATH_SECONDS
+          .labelValues(role, took, CriticalPath.PARTS.get(i))
+          .inc(Math.max(0, micros[i]) / 1e6);
     }
   }
 
@@ -70,8 +100,10 @@ final class FanOutLog {
   private String credit() {
     Load load = peers.credit.load();
     Demand all = load.others().plus(peers.credit.demand(peers.loop.nowNanos()));
-    return "Searches a second: demand %d, capacity %d%s"
+    return "Slack %d%%, stride %d. Searches a second: demand %d, capacity %d%s"
         .formatted(
+            Math.round(100 * load.slack()),
+            peers.stride(),
             all.perSecond(),
             (int) load.capacity(),
             load.range().isEmpty()

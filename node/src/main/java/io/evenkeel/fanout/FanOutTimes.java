@@ -1,9 +1,12 @@
 package io.evenkeel.fanout;
 
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
 /** Where the time of a fan-out's frames has gone, and what it has had to do. Thread-safe. */
@@ -35,12 +38,51 @@ public final class FanOutTimes {
     RELIEVED,
     OVERDUE,
     HEDGED,
+    /** Hedges that were complete before the first request. */
+    HEDGES_WON,
     /** Requests to a spare. */
     SPARES
   }
 
+  private static final int PARTS = CriticalPath.PARTS.size();
+  private static final long LONGEST_MILLIS = 1_000;
+
+  /** The slowest frames, whose mean is about the 99th percentile. */
+  private static final double TAIL = 0.025;
+
   private final Map<Stage, Histogram> micros = new EnumMap<>(Stage.class);
   private final Map<Event, Long> counts = new EnumMap<>(Event.class);
+
+  /**
+   * By their milliseconds, the sums of some frames' {@link CriticalPath}s, and then their count.
+   */
+  private final NavigableMap<Long, long[]> paths = new TreeMap<>();
+
+  synchronized void ended(CriticalPath path) {
+    long[] parts = Arrays.copyOf(path.parts(), PARTS + 1);
+    long millis = Math.min(Arrays.stream(parts).sum() / 1000, LONGEST_MILLIS);
+    parts[PARTS] = 1;
+    addPaths(millis, parts, 1);
+  }
+
+  private void addPaths(long millis, long[] sums, int sign) {
+    long[] own = paths.computeIfAbsent(millis, _ -> new long[PARTS + 1]);
+    Arrays.setAll(own, i -> own[i] + sign * sums[i]);
+  }
+
+  /** Adds the mean path of the frames in that part of all, which are the slowest. */
+  private void putPath(Map<String, Double> figures, String name, double part) {
+    double wanted = part * paths.values().stream().mapToLong(sums -> sums[PARTS]).sum();
+    long[] sum = new long[PARTS + 1];
+    for (long[] sums : paths.descendingMap().values()) {
+      if (sum[PARTS] < wanted) {
+        Arrays.setAll(sum, i -> sum[i] + sums[i]);
+      }
+    }
+    for (int i = 0; i < PARTS && sum[PARTS] > 0; i++) {
+      figures.put(name + "-" + CriticalPath.PARTS.get(i) + "-ms", sum[i] / 1e3 / sum[PARTS]);
+    }
+  }
 
   public synchronized void took(Stage stage, long nanos) {
     of(stage).recordValue(Math.max(0, nanos) / 1000);
@@ -54,6 +96,7 @@ public final class FanOutTimes {
   public synchronized void addTo(FanOutTimes sum) {
     micros.forEach((stage, own) -> sum.of(stage).add(own));
     counts.forEach(sum::count);
+    paths.forEach((millis, sums) -> sum.addPaths(millis, sums, 1));
   }
 
   /** What has been added since {@code earlier} was equal to this, as it then is again. */
@@ -62,6 +105,7 @@ public final class FanOutTimes {
     addTo(added);
     earlier.micros.forEach((stage, old) -> added.of(stage).subtract(old));
     earlier.counts.forEach((event, old) -> added.count(event, -old));
+    earlier.paths.forEach((millis, old) -> added.addPaths(millis, old, -1));
     added.addTo(earlier);
     return added;
   }
@@ -70,7 +114,10 @@ public final class FanOutTimes {
     return of(stage).getValueAtPercentile(percentile) / 1e3;
   }
 
-  /** By name, each event's rate over that time, and each stage's median and 99th percentile. */
+  /**
+   * By name, each event's rate over that time, each stage's median and 99th percentile, and the
+   * mean critical path of all frames and of the slowest.
+   */
   public synchronized Map<String, Double> figures(double seconds) {
     var figures = new LinkedHashMap<String, Double>();
     counts.forEach((event, count) -> figures.put(label(event) + "/s", count / seconds));
@@ -80,6 +127,8 @@ public final class FanOutTimes {
         figures.put(label(stage) + "-p99-ms", millis(stage, 99));
       }
     }
+    putPath(figures, "mean", 1);
+    putPath(figures, "tail", TAIL);
     return figures;
   }
 
@@ -88,6 +137,6 @@ public final class FanOutTimes {
   }
 
   private static String label(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

@@ -185,7 +185,6 @@ final class FrameQueue {
   }
 
   Load load() {
-    return new Load(
-        meter.capacity(), meter.busyThreads(), meter.threads, Demand.NONE, List.of(), 1);
+    return Load.ofServer(meter.capacity(), meter.busyThreads(), meter.threads, idlePart());
   }
 }

@@ -11,8 +11,7 @@ import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.Lateness;
-import java.time.Duration;
+import io.evenkeel.runtime.HedgePolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Gather {
   /** When this many requests mostly go unanswered, the cause is overload and not a failure. */
   private static final int MANY_REQUESTS = 8;
-
-  /** A cheap request that has nothing to be measured against is overdue after this. */
-  private static final long STUCK_NANOS = Duration.ofMillis(750).toNanos();
 
   /** A frame that takes a server longer than this counts as several. */
   private static final double USUAL_WORK_SECONDS = 0.01;
@@ -56,13 +52,14 @@ final class Gather {
   private final Attempt root;
   private final List<RangeAsk> ranges;
   private final long startNanos;
-  private final long leftAtNanos;
+  final long leftAtNanos;
 
   /** Who has refused or failed each share, since it last had no candidate left. */
   private final Map<Share, Set<Address>> failures = new HashMap<>();
 
   int slowest = -1;
   @Nullable Address lastPeer;
+  CriticalPath path = CriticalPath.NONE;
   boolean outdated;
 
   /** Whether some node had no room for it. It then gets a 429 rather than a partial answer. */
@@ -73,7 +70,7 @@ final class Gather {
   private long heldBytes;
   private int firstRequests;
   private int firstAnswers;
-  private long medianNanos = -1;
+  private long medianNanos = HedgePolicy.NO_USUAL;
   private long medianTravelNanos;
 
   /** {@code whenRoom} runs once the frame no longer holds the next ones back. */
@@ -146,7 +143,7 @@ final class Gather {
   }
 
   boolean drillsSpares() {
-    return drill && !frame.costly() && !isStrained() && !peers.areSaturated();
+    return drill && !frame.costly() && stride() < Stride.LONGEST && !peers.areSaturated();
   }
 
   /** Whether the frame's first requests are being sent. */
@@ -175,7 +172,7 @@ final class Gather {
       sent.forEach(Exchange::dropReply);
       sent.clear();
       refuse(ApiException.overloaded("nobody waits for this frame"));
-    } else if (!done && ageNanos() >= Lateness.GRACE_NANOS) {
+    } else if (!done && ageNanos() >= peers.checkNanos()) {
       ranges.forEach(RangeAsk::check);
       root.check();
     }
@@ -186,43 +183,22 @@ final class Gather {
   }
 
   /**
-   * A request is overdue from 1 on. It is measured against the frame's median one. Until there is
-   * one, the frame may just be slow everywhere, and asking twice would feed that. But one request
-   * among few can be most of the frame, and a frame that a later one has passed is in no queue.
+   * One request among few can be most of the frame, and a frame that a later one has passed is in
+   * no queue.
    */
-  double allowancesTaken(long ageNanos, int hops, boolean peerIsLate) {
-    boolean inNoQueue = firstRequests < MANY_REQUESTS || flight.isOvertaken();
-    boolean measurable = medianNanos >= 0 || (inNoQueue && (peerIsLate || isStuck(ageNanos)));
-    double allowanceNanos = Lateness.allowanceNanos(Math.max(0, medianNanos), hops * stride());
-    return measurable ? ageNanos / allowanceNanos : 0;
+  boolean isInNoQueue() {
+    return firstRequests < MANY_REQUESTS || flight.isOvertaken();
   }
 
-  /**
-   * Whether machines are so short of time that lateness and missed pings are everyday events.
-   * Asking twice for those would take more of it.
-   */
-  boolean isStrained() {
-    return stride() == Stride.LONGEST;
-  }
-
-  private int stride() {
+  int stride() {
     return Math.max(frame.tick().stride(), peers.stride());
-  }
-
-  /** Whether the peer has ignored pings for longer than a live one now does. */
-  boolean isSilent(Address peer) {
-    return isStrained() ? peers.lateness.isGone(peer) : peers.lateness.isSilent(peer);
   }
 
   boolean isOvertaken() {
     return flight.isOvertaken();
   }
 
-  boolean isStuck(long ageNanos) {
-    return !frame.costly() && ageNanos >= STUCK_NANOS;
-  }
-
-  /** How long its median request took, or -1 if most are unanswered. */
+  /** How long its median request took, or {@link HedgePolicy#NO_USUAL} if most are unanswered. */
   long medianNanos() {
     return medianNanos;
   }
@@ -239,7 +215,8 @@ final class Gather {
               travelNanos,
               tookNanos - travelNanos,
               peers.credit.load().threads(),
-              frame.searches());
+              frame.searches(),
+              peers.perSecond());
       peers.usualCounted.add(countedNanos);
       reachMedian(tookNanos);
     }
@@ -311,11 +288,17 @@ final class Gather {
     reachMedian(ageNanos());
   }
 
+  /** From the arrival of its first job. */
+  CriticalPath wholePath() {
+    return path.afterBatching(leftAtNanos - batch.arrivedNanos());
+  }
+
   /** Merges what counts so far, and names the owners of the rest. */
   void finish() {
     peers.loop.requireInLoop();
     long endedNanos = peers.loop.nowNanos();
     peers.times.took(Stage.LAST, endedNanos - leftAtNanos);
+    peers.times.ended(wholePath());
     List<Exchange> counted = new ArrayList<>();
     List<Share> leftOut = new ArrayList<>();
     ranges.forEach(range -> range.collect(counted, leftOut));
@@ -338,7 +321,7 @@ final class Gather {
       inputs.add(each.answers());
       redefinedBy = Math.max(redefinedBy, each.coverage().redefinedBy());
       if (missing.isEmpty() && !each.coverage().missing().isEmpty()) {
-        peers.lateness.blame(each.to);
+        peers.detector.blame(each.to);
       }
     }
     PackedAnswers merged = peers.glossaries.merger.merge(inputs, batch.mostHits());
@@ -353,6 +336,13 @@ final class Gather {
   private void answer(PackedAnswers merged, List<Share> leftOut, Coverage coverage) {
     sent.forEach(Exchange::dropReply);
     batch.answer(
-        new Merged(merged, merged.offsets(batch.size()), cut.owners().size(), leftOut, coverage));
+        new Merged(
+            merged,
+            merged.offsets(batch.size()),
+            cut.owners().size(),
+            leftOut,
+            coverage,
+            leftAtNanos,
+            path));
   }
 }

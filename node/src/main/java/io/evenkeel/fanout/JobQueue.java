@@ -58,9 +58,18 @@ final class JobQueue {
    */
   record Kind(Scope scope, long indexId, long mapVersion, List<Cover> covers) {}
 
-  /** A frame's answers for so many owners, with where each begins and then where the last ends. */
+  /**
+   * A frame's answers for so many owners, with where each begins and then where the last ends. The
+   * path begins when it left.
+   */
   record Merged(
-      PackedAnswers answers, int[] offsets, int owners, List<Share> leftOut, Coverage coverage) {}
+      PackedAnswers answers,
+      int[] offsets,
+      int owners,
+      List<Share> leftOut,
+      Coverage coverage,
+      long leftAtNanos,
+      CriticalPath path) {}
 
   /** The tickets of one frame. */
   static final class Batch {

@@ -3,8 +3,12 @@ package io.evenkeel.fanout;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 
+import io.evenkeel.runtime.Tunable;
+import io.evenkeel.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
 
 /**
  * What a server tells an asker about one lane, in searches a second. Every server answers every
@@ -15,22 +19,46 @@ import java.util.List;
  * @param threads how many it has
  * @param others the demand of all routers but the asker, or those that it relays for
  * @param range from a relay, the capacity of each of its servers, and otherwise none
- * @param stride the longest {@link Stride} that a relay or root on the way needs
+ * @param stride the {@link Stride} that the sender needs, or half of the relays that it asks
+ * @param slack as the {@link io.evenkeel.runtime.HedgePolicy} means it. A relay's is that of its
+ *     median server
  */
 record Load(
-    float capacity, float busyThreads, int threads, Demand others, List<Float> range, int stride) {
+    float capacity,
+    float busyThreads,
+    int threads,
+    Demand others,
+    List<Float> range,
+    int stride,
+    @Since(17) Float slack) {
   static final Load UNKNOWN = new Load(Float.POSITIVE_INFINITY, 0, Demand.NONE);
 
+  // A server has no slack while less of its machine is idle than the first of these, and full slack
+  // from the second on.
+  private static final double LEAST_IDLE = Tunable.number("leastIdlePercent", 20) / 100;
+  private static final double AMPLY_IDLE = LEAST_IDLE + 0.3;
+
+  Load {
+    slack = Objects.requireNonNullElse(slack, 0f);
+  }
+
   Load(float capacity, float busyThreads, Demand others) {
-    this(capacity, busyThreads, 1, others, List.of(), 1);
+    this(capacity, busyThreads, 1, others, List.of(), 1, 0f);
+  }
+
+  /** {@code idle} is that part of its machine's time, or NaN. Its threads must have time too. */
+  static Load ofServer(float capacity, float busyThreads, int threads, double idle) {
+    double free = Math.min(1 - busyThreads / threads, Double.isNaN(idle) ? 1 : idle);
+    float slack = (float) Math.clamp((free - LEAST_IDLE) / (AMPLY_IDLE - LEAST_IDLE), 0, 1);
+    return new Load(capacity, busyThreads, threads, Demand.NONE, List.of(), 1, slack);
   }
 
   Load plus(Demand demand) {
-    return new Load(capacity, busyThreads, threads, others.plus(demand), range, stride);
+    return new Load(capacity, busyThreads, threads, others.plus(demand), range, stride, slack);
   }
 
   Load withStride(int ticks) {
-    return new Load(capacity, busyThreads, threads, others, range, ticks);
+    return new Load(capacity, busyThreads, threads, others, range, ticks, slack);
   }
 
   /**
@@ -46,7 +74,8 @@ record Load(
             threads,
             new Demand(others.perSecond() * otherRouters / others.routers(), otherRouters),
             range,
-            stride);
+            stride,
+            slack);
   }
 
   /** The part of its time that the server has had work. */
@@ -79,7 +108,13 @@ record Load(
         unrelieved(slowestFirst).threads,
         demands.get((peers.size() - 1) / 2),
         fromRelays ? List.of() : servers,
-        peers.stream().mapToInt(Load::stride).max().orElseThrow());
+        (int) -median(peers, each -> -each.stride),
+        (float) median(peers, Load::slack));
+  }
+
+  /** The lower one, if there are two. */
+  static double median(List<Load> loads, ToDoubleFunction<Load> figure) {
+    return loads.stream().mapToDouble(figure).sorted().toArray()[(loads.size() - 1) / 2];
   }
 
   private static <T> T unrelieved(List<T> slowestFirst) {

@@ -2,7 +2,7 @@ package io.evenkeel.fanout;
 
 import io.evenkeel.index.Share;
 import io.evenkeel.runtime.Clock;
-import io.evenkeel.runtime.Lateness;
+import io.evenkeel.runtime.FailureDetector;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,12 +23,12 @@ final class Outages {
   private record Outage(long firstMetNanos, long lastMetNanos) {}
 
   private final Clock clock;
-  private final Lateness lateness;
+  private final FailureDetector detector;
   private final SequencedMap<Key, Outage> outages = new LinkedHashMap<>();
 
-  Outages(Clock clock, Lateness lateness) {
+  Outages(Clock clock, FailureDetector detector) {
     this.clock = clock;
-    this.lateness = lateness;
+    this.detector = detector;
   }
 
   /** Notes that the share has no candidate left, and tells whether that has lasted. */
@@ -41,7 +41,7 @@ final class Outages {
     }
     Outage known = outages.getOrDefault(key, new Outage(now, now));
     outages.putLast(key, new Outage(known.firstMetNanos, now));
-    return now - known.firstMetNanos >= lateness.patienceNanos();
+    return now - known.firstMetNanos >= detector.patienceNanos();
   }
 
   /** Ends any outage of those shares, so that the next is waited for afresh. */

@@ -15,12 +15,6 @@ import java.time.Duration;
  * asker, where they make larger frames and can be dropped. One stalled server holds nothing up.
  */
 final class Pace {
-  /**
-   * By the roots and relays that its frames pass, how long after a tick a node sends at the latest.
-   * A frame that comes later waits for the next tick. Each further tick of a stride adds half.
-   */
-  private static final long[] LAG_NANOS = {11_500_000, 4_500_000, 0};
-
   /** About twice what a request and its reply cost the asker, whose time counts too. */
   private static final long GAP_PER_REQUEST_NANOS = 150_000;
 
@@ -63,6 +57,7 @@ final class Pace {
   }
 
   private final Lane lane;
+  private final FanOutTiming timing;
   private long sent;
   private long passed;
   private long longestNanos;
@@ -76,7 +71,8 @@ final class Pace {
   private int stride = 1;
   private long completedTick = Long.MIN_VALUE;
 
-  Pace(Lane lane, long nowNanos) {
+  Pace(Lane lane, FanOutTiming timing, long nowNanos) {
+    this.timing = timing;
     this.lane = lane;
     sentAtNanos = nowNanos;
     overlappedAtNanos = nowNanos - OVERLAP_REMEMBERED_NANOS;
@@ -91,6 +87,16 @@ final class Pace {
     long gapNanos =
         Math.min(Math.max((long) byLoad, servers * GAP_PER_REQUEST_NANOS), LONGEST_GAP_NANOS);
     return Math.max(0, sentAtNanos + Math.min(gapNanos, longestNanos) - nowNanos);
+  }
+
+  /** Whether a router leaves it to its root to wait for the tick. That takes more frames. */
+  synchronized boolean skipsTick(int tiers) {
+    return tiers == 2 && stride == 1 && lane == Lane.CHEAP && timing.rootGapNanos() > 0;
+  }
+
+  /** The wait of such a router. */
+  synchronized long untilRootGapEnds(long nowNanos) {
+    return Math.max(0, sentAtNanos + Math.min(timing.rootGapNanos(), longestNanos) - nowNanos);
   }
 
   synchronized void setStride(int ticks) {
@@ -148,13 +154,16 @@ final class Pace {
     return new Tick(strides * stride, stride);
   }
 
-  private static long lagNanos(int tiers, int stride) {
-    return LAG_NANOS[tiers] * (1 + stride) / 2 - LAG_NANOS[0];
+  /** From a tick to when a node sends for it. Each further tick of a stride adds half the leads. */
+  private long lagNanos(int tiers, int stride) {
+    long lead = tiers == 0 ? 0 : tiers == 1 ? timing.relayLeadNanos() : timing.rootLeadNanos();
+    return (timing.rootLeadNanos() - lead) * (1 + stride) / 2 - timing.rootLeadNanos();
   }
 
   /** Each root or relay on the way holds some of the frames that are out. */
   boolean hasRoom(long nowNanos, int tiers) {
-    return sent - passed < lane.window * (1L + tiers) || nowNanos - sentAtNanos >= STALLED_NANOS;
+    return sent - passed < lane.window * (skipsTick(tiers) ? 6 : 1L + tiers)
+        || nowNanos - sentAtNanos >= STALLED_NANOS;
   }
 
   /** Whether searches have lately overlapped, counting one that waits now. */

@@ -18,7 +18,6 @@ final class Peer {
 
   long asked;
   long overdue;
-  long overdueAtNanos;
   long covered;
 
   /** How many overdue requests it has yet to answer. */
@@ -37,6 +36,7 @@ final class Peer {
 
   private Load load = Load.UNKNOWN;
   private long loadAtNanos;
+  private long overdueAtNanos;
   private double framesOwed;
 
   /**
@@ -56,6 +56,12 @@ final class Peer {
 
     double step = wasOverdue && isMostlyBehind() ? REST_STEP : -REST_STEP / 30;
     rest = Math.clamp(rest + step, 0, Relief.MOST_REST);
+  }
+
+  void becameOverdue(long nowNanos) {
+    overdue++;
+    owed++;
+    overdueAtNanos = nowNanos;
   }
 
   boolean isMostlyBehind() {

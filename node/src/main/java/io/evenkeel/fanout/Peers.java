@@ -5,9 +5,11 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
-import io.evenkeel.runtime.Lateness;
+import io.evenkeel.runtime.FailureDetector;
+import io.evenkeel.runtime.HedgeBudget;
+import io.evenkeel.runtime.HedgePolicy.Kind;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.runtime.RetryBudget;
+import io.evenkeel.runtime.PeerState;
 import io.evenkeel.runtime.WatchedClock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,30 +28,24 @@ final class Peers {
   static final class Link {
     long heardAtNanos;
 
-    /** Until then, no more of its frames go to a spare just to see if that does better. */
-    long trialEndsNanos;
-
-    /** Whether a spare has done better since its last reply. */
-    boolean beaten;
-
     private Load load = Load.UNKNOWN;
     private long loadAtNanos;
 
     private Link(long nowNanos) {
-      heardAtNanos = nowNanos;
-      trialEndsNanos = nowNanos;
+      heardAtNanos = nowNanos - FORGOTTEN_NANOS / 2;
     }
   }
 
+  final FanOutTiming timing = FanOutTiming.CONFIGURED;
   final Loop loop;
   final WatchedClock watched;
   final Calls calls;
   final MapSource maps;
-  final Lateness lateness;
+  final FailureDetector detector;
   final Outages outages;
   final Detours detours;
   final Credit credit;
-  final RetryBudget budget;
+  final HedgeBudget budget;
   final Glossaries glossaries;
   final AnswerRoom inbox;
   final AnswerRoom room;
@@ -72,6 +68,8 @@ final class Peers {
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private final Map<Integer, Peer> byServer = new ConcurrentHashMap<>();
   private final long loadLastsNanos;
+  private final Lane lane;
+  private boolean saturated;
   private boolean hasNewLoads;
   private long nextNumber;
 
@@ -79,17 +77,18 @@ final class Peers {
     glossaries = memory.glossaries();
     inbox = memory.inbox();
     room = memory.room();
+    this.lane = lane;
     this.loop = loop;
     this.calls = calls;
     this.maps = maps;
-    lateness = calls.lateness();
-    outages = new Outages(loop, lateness);
+    detector = calls.detector();
+    outages = new Outages(loop, detector);
     detours = new Detours(loop, calls, maps);
     lag = new Lag(loop);
-    ownStride = new Stride(loop);
+    ownStride = new Stride(loop, timing);
     usualCounted = new RecentTime(loop);
     watched = new WatchedClock(loop);
-    budget = new RetryBudget(loop);
+    budget = new HedgeBudget(loop);
     credit = new Credit(loop, lane);
     loadLastsNanos = lane.demandWindow().toNanos();
   }
@@ -109,7 +108,6 @@ final class Peers {
   void heard(Link link, Load load) {
     loop.requireInLoop();
     link.heardAtNanos = loop.nowNanos();
-    link.beaten = false;
     if (load.isKnown()) {
       link.load = load;
       link.loadAtNanos = link.heardAtNanos;
@@ -121,6 +119,7 @@ final class Peers {
   void updateCredit(boolean fromRelays, int mostOtherRouters) {
     loop.requireInLoop();
     long now = loop.nowNanos();
+    saturated = credit.grant(now).isSaturated();
     if (hasNewLoads) {
       hasNewLoads = false;
       links.values().removeIf(link -> now - link.heardAtNanos > FORGOTTEN_NANOS);
@@ -130,13 +129,11 @@ final class Peers {
               .map(link -> link.load)
               .toList();
       credit.heard(Load.ofBottleneck(loads, fromRelays).among(mostOtherRouters));
-      medianBusy =
-          loads.stream()
-              .mapToDouble(Load::busy)
-              .sorted()
-              .skip(loads.size() / 2)
-              .findFirst()
-              .orElse(0);
+      medianBusy = loads.isEmpty() ? 0 : Load.median(loads, Load::busy);
+      budget.setSlack(credit.load().slack());
+      if (lane == Lane.CHEAP) {
+        calls.readHedges().setSlack(budget.slack());
+      }
     }
   }
 
@@ -145,8 +142,35 @@ final class Peers {
     return Math.max(ownStride.ticks(), credit.load().stride());
   }
 
+  /** Whether a new request goes to others instead of that peer. */
+  boolean avoids(Kind kind, Address peer) {
+    PeerState state = detector.stateOf(peer);
+    return state != PeerState.HEALTHY
+        && timing.hedging().avoids(kind, state, quietNanos(peer), usualNanos, budget.funds());
+  }
+
+  boolean hasStopped(Address peer) {
+    return timing.hedging().hasStopped(detector.stateOf(peer), quietNanos(peer), usualNanos);
+  }
+
+  /** For how long it has sent no reply. */
+  long quietNanos(Address peer) {
+    return loop.nowNanos() - link(peer).heardAtNanos;
+  }
+
+  /** About how many searches a second the servers get. */
+  double perSecond() {
+    Load load = credit.load();
+    return Math.min(
+        load.capacity(), (double) credit.demand(loop.nowNanos()).plus(load.others()).perSecond());
+  }
+
   boolean areSaturated() {
-    return credit.grant(loop.nowNanos()).isSaturated();
+    return saturated;
+  }
+
+  long checkNanos() {
+    return timing.hedging().checkNanos(budget.slack());
   }
 
   Peer get(int server) {
@@ -168,7 +192,7 @@ final class Peers {
     known.forEach(
         (id, peer) -> {
           double millis = Math.max(0, peer.usualNanos - usual[usual.length / 2]) / 1e6;
-          boolean late = lateness.isLate(address(id));
+          boolean late = !detector.isHealthy(address(id));
           figures.add(new PeerFigures(id, millis, late, peer.asked, peer.overdue, peer.covered));
         });
     return figures;

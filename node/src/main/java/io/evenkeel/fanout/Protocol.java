@@ -78,6 +78,7 @@ final class Protocol {
    * @param heldNanos for how long the answering node had the request
    * @param queueFull whether it is a refusal from a node whose queue has no room
    * @param lagging the groups that a server refused only for {@linkplain Lagging lagging}
+   * @param path a relay's, and otherwise null
    */
   record Reply(
       byte[] answers,
@@ -89,7 +90,8 @@ final class Protocol {
       Load load,
       long heldNanos,
       boolean queueFull,
-      @Since(16) List<Integer> lagging) {
+      @Since(16) List<Integer> lagging,
+      @Since(17) @Nullable CriticalPath path) {
     Reply {
       lagging = Objects.requireNonNullElse(lagging, List.of());
     }
@@ -102,6 +104,17 @@ final class Protocol {
         Coverage coverage,
         long newestMap,
         Rota.@Nullable Outlook outlook) {
+      this(answers, glossary, leftOut, coverage, newestMap, outlook, null);
+    }
+
+    Reply(
+        byte[] answers,
+        Glossary.Supplement glossary,
+        List<Share> leftOut,
+        Coverage coverage,
+        long newestMap,
+        Rota.@Nullable Outlook outlook,
+        @Nullable CriticalPath path) {
       this(
           answers,
           glossary,
@@ -112,7 +125,8 @@ final class Protocol {
           Load.UNKNOWN,
           0,
           false,
-          List.of());
+          List.of(),
+          path);
     }
 
     static Reply refusal(boolean outdated, long newestMap) {
@@ -128,18 +142,19 @@ final class Protocol {
     Reply with(Load newest, long nanos) {
       return new Reply(
           answers, glossary, leftOut, coverage, newestMap, outlook, newest, nanos, queueFull,
-          lagging);
+          lagging, path);
     }
 
     Reply withQueueFull(boolean full) {
       return new Reply(
-          answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, full, lagging);
+          answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, full, lagging,
+          path);
     }
 
     Reply withLagging(List<Integer> groups) {
       return new Reply(
           answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, queueFull,
-          groups);
+          groups, path);
     }
 
     long bytes() {

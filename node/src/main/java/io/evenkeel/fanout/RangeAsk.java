@@ -1,13 +1,13 @@
 package io.evenkeel.fanout;
 
-import static java.util.Objects.requireNonNull;
-
 import io.evenkeel.fanout.FanOutTimes.Event;
 import io.evenkeel.fanout.Protocol.AskRange;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.index.Share;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.HedgePolicy.Decision;
+import io.evenkeel.runtime.HedgePolicy.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,20 +18,18 @@ import org.jspecify.annotations.Nullable;
  * a relay costs messages and no searching. The first answer counts.
  *
  * <p>Each spare in use makes more frames for every server of its range. So when all are slow,
- * askers must stay with the relay: spares are paid for out of the budget unless it is silent, and
- * this node stands in only for routers that are gone.
+ * askers must stay with the relay: spares are paid for out of the budget unless it is down, and
+ * this node stands in only for routers that are down.
  */
 final class RangeAsk {
-  /** A relay that answers pings is mostly waiting for its servers, as a spare would be. */
-  private static final int LEEWAY = 3;
+  /** In the budget, since a spare makes a frame of its own for every server of the range. */
+  private static final int COST = 2;
 
-  /** A busy relay replies to frame after frame, so one that has missed this many is pinged. */
-  private static final double QUIET_FRAMES = 1.5;
-
-  private static final long TRIAL_NANOS = 50 * Tick.NANOS;
-
-  /** While frames usually take this long, a spare would only add to the trouble. */
-  private static final long TROUBLED_NANOS = 25 * Tick.NANOS;
+  /**
+   * A relay that answers only pings may be cut off from its servers, or they may all be slow. Few
+   * frames can afford to find out, and the rest follow once a spare has won.
+   */
+  private static final int TRIAL_COST = 40;
 
   private final Gather gather;
   private final Peers peers;
@@ -49,19 +47,19 @@ final class RangeAsk {
 
   void start() {
     peers.loop.requireInLoop();
-    ask(requireNonNull(next()));
+    ask(first());
   }
 
   private void ask(Address relay) {
     boolean first = tried.isEmpty();
-
     Address onDuty = range.duty().routers().getFirst();
-    if (!relay.equals(onDuty) && !peers.lateness.isSilent(onDuty) && first) {
-      peers.budget.spend(gather.cut.tiers());
+    if (!relay.equals(onDuty)) {
+      peers.times.count(Event.SPARES, 1);
+      peers.budget.spend(
+          peers.hasStopped(onDuty) ? 0 : peers.detector.isHealthy(onDuty) ? TRIAL_COST : COST);
     }
     var exchange = new Exchange(gather, relay);
     tried.add(exchange);
-    peers.times.count(Event.SPARES, relay.equals(onDuty) ? 0 : 1);
     exchange.send(
         first ? gather.frame : gather.frame.asRepeat(gather.frame.searches()),
         first,
@@ -100,125 +98,62 @@ final class RangeAsk {
   }
 
   private boolean isWorthTrying(Address relay) {
-    return !hasTried(relay) && !peers.lateness.isLate(relay);
+    return !hasTried(relay) && peers.detector.isHealthy(relay);
   }
 
   private boolean hasTried(Address relay) {
     return !tried.isEmpty() && tried.stream().anyMatch(each -> each.to.equals(relay));
   }
 
+  private Address first() {
+    List<Address> routers = range.duty().routers();
+    Address next = peers.avoids(Kind.RELAY, routers.getFirst()) ? next() : null;
+    return next == null ? routers.getFirst() : next;
+  }
+
   /** Whom to ask next, or null if nobody would do better than those that have been asked. */
   private @Nullable Address next() {
     List<Address> left =
         range.duty().routers().stream()
-            .filter(each -> !hasTried(each) && !peers.lateness.isGone(each))
+            .filter(each -> !hasTried(each) && !peers.detector.isDown(each))
             .toList();
     for (Address relay : left) {
-      if (!peers.lateness.isLate(relay) || (tried.isEmpty() && !mayPassOver(relay))) {
+      if (peers.detector.isHealthy(relay)) {
         return relay;
       }
     }
-    if (tried.stream().anyMatch(each -> !each.hasEnded() && !peers.lateness.isGone(each.to))) {
+    if (tried.stream().anyMatch(each -> !each.hasEnded() && !peers.detector.isDown(each.to))) {
       return null;
     }
     Address self = peers.calls.self();
     return !left.isEmpty() ? left.getFirst() : hasTried(self) ? null : self;
   }
 
-  private boolean mayPassOver(Address late) {
-    return isQuiet(late) && (peers.lateness.isSilent(late) || peers.budget.allows(1));
-  }
-
-  /**
-   * The longer all frames take, the less a gap between replies says. Amid many false alarms it says
-   * nothing.
-   */
-  private boolean isQuiet(Address relay) {
-    return peers.lateness.isGone(relay)
-        || (peers.usualNanos < TROUBLED_NANOS
-            && !gather.isStrained()
-            && !peers.lateness.hasManyFalseAlarms()
-            && peers.loop.nowNanos() - peers.link(relay).heardAtNanos
-                >= peers.usualNanos / 2 + gather.frame.tick().periodNanos() - Tick.NANOS);
-  }
-
   void check() {
     peers.loop.requireInLoop();
-    Exchange last = tried.getLast();
     if (settled || gather.done) {
       return;
     }
-    pingIfQuiet(last);
-    Address next = next();
-    if (next != null && (last.hasEnded() || shouldReplace(last))) {
+    Exchange last = tried.getLast();
+    Address next = last.hasEnded() || needsSpare(last) ? next() : null;
+    if (next != null) {
       ask(next);
-    } else if (tried.stream().allMatch(each -> each.hasEnded() || peers.lateness.isLost(each.to))) {
+    } else if (tried.stream().allMatch(each -> each.hasEnded() || peers.detector.isLost(each.to))) {
       settle();
     }
   }
 
-  /**
-   * Few frames are out with a silent relay, since later ones avoid it, so those need no budget.
-   * While the servers have no time to spare, a relay that answers pings is late only for their
-   * queues.
-   */
-  private boolean shouldReplace(Exchange exchange) {
-    boolean quiet = isQuiet(exchange.to);
-    if (quiet && peers.lateness.isSilent(exchange.to)) {
-      exchange.holdAgainstReceiver();
-      return true;
+  private boolean needsSpare(Exchange exchange) {
+    long quietNanos = gather.frame.tick().periodNanos() + peers.timing.quietNanos();
+    if (exchange.quietNanos() >= quietNanos && !exchange.to.equals(peers.calls.self())) {
+      if (gather.frame.costly() || peers.areSaturated()) {
+        peers.detector.watch(exchange.to);
+      } else {
+        peers.detector.pingNow(exchange.to);
+      }
     }
-    boolean stalled = quiet && peers.lateness.isStalled(exchange.to);
-    boolean stuck = gather.isStuck(exchange.ageNanos() - peers.usualNanos);
-    double allowances =
-        gather.allowancesTaken(exchange.ageNanos(), 1 + gather.cut.tiers(), stalled);
-    if (allowances < (stalled || stuck ? 1 : LEEWAY)) {
-      return false;
-    } else if (stalled) {
-      exchange.holdAgainstReceiver();
-    } else if (tried.size() > 1 || peers.areSaturated() || !seemsCutOff(exchange, stuck)) {
-      return false;
-    } else if (!gather.isOvertaken() || isMostlyQuiet(exchange)) {
-      return beginsTrial(exchange.to);
-    }
-    boolean affordable = stuck ? peers.budget.allowsForStuck() : peers.budget.allows(allowances);
-    peers.budget.spend(affordable ? gather.cut.tiers() : 0);
-    return affordable;
-  }
-
-  /**
-   * A relay that answers only pings may be cut off from its servers, or they may all be slow. One
-   * frame at a time finds out, and the rest follow once a spare has won.
-   */
-  private boolean beginsTrial(Address relay) {
-    Peers.Link link = peers.link(relay);
-    long now = peers.loop.nowNanos();
-    boolean begins = now - link.trialEndsNanos >= 0;
-    link.trialEndsNanos = begins ? now + TRIAL_NANOS : link.trialEndsNanos;
-    return begins || link.beaten;
-  }
-
-  private boolean seemsCutOff(Exchange exchange, boolean stuck) {
-    return gather.isStrained()
-        ? stuck && isMostlyQuiet(exchange)
-        : stuck || isMostlyQuiet(exchange);
-  }
-
-  /** One that keeps replying is waiting for a server, as a spare would be. */
-  private static boolean isMostlyQuiet(Exchange exchange) {
-    return exchange.quietNanos() >= exchange.ageNanos() * 3 / 4;
-  }
-
-  private void pingIfQuiet(Exchange exchange) {
-    if (exchange.hasEnded()
-        || exchange.quietNanos() < QUIET_FRAMES * gather.frame.tick().periodNanos()
-        || exchange.to.equals(peers.calls.self())) {
-      return;
-    } else if (gather.frame.costly() || gather.isStrained()) {
-      peers.lateness.suspect(exchange.to);
-    } else {
-      peers.lateness.pingNow(exchange.to);
-    }
+    Decision decision = exchange.judge(Kind.RELAY);
+    return decision == Decision.HEDGE || decision == Decision.FAIL_OVER;
   }
 
   private void ended(Exchange exchange, @Nullable Reply got) {
@@ -233,7 +168,7 @@ final class RangeAsk {
       check();
     } else if (gather.hold(got)) {
       answered = exchange;
-      exchange.accept(got);
+      exchange.accept(got, Kind.RELAY);
       leftOutOfAnswer = got.leftOut();
       // Asking directly would take the same links, so what this node has left out needs another.
       if (!leftOutOfAnswer.isEmpty() && exchange.to.equals(peers.calls.self())) {
@@ -241,22 +176,11 @@ final class RangeAsk {
         return;
       }
       gather.answered(exchange, gather.ageNanos());
-      blameIfBeaten(tried.getFirst());
+      tried.getFirst().holdAgainstReceiver();
       settle();
       if (gather.drillsSpares()) {
         drillSpare();
       }
-    }
-  }
-
-  /** One that answers pings and yet loses to a spare may be cut off from its servers. */
-  private void blameIfBeaten(Exchange first) {
-    if (!first.hasEnded()
-        && !first.isHeldAgainstReceiver()
-        && !peers.lateness.isLate(first.to)
-        && isMostlyQuiet(first)) {
-      peers.lateness.blame(first.to);
-      peers.link(first.to).beaten = true;
     }
   }
 

@@ -117,12 +117,13 @@ public final class Relay {
             ask.frame(),
             asOf,
             deadline,
-            (merged, places) -> reply.complete(reply(ask, fanOut, merged, places)),
+            (merged, places) ->
+                reply.complete(reply(ask, fanOut, merged, places, deadline.arrivedNanos)),
             () -> reply.complete(mapWait.refusal())));
     return reply;
   }
 
-  private Reply reply(AskRange ask, FanOut fanOut, Merged merged, int[] places) {
+  private Reply reply(AskRange ask, FanOut fanOut, Merged merged, int[] places, long arrivedNanos) {
     byte[] all = merged.answers().bytes();
     int[] offsets = merged.offsets();
     var own = new ByteWriter(all.length);
@@ -136,6 +137,7 @@ public final class Relay {
         merged.leftOut(),
         merged.coverage(),
         mapWait.maps().current().version(),
-        fanOut.outlook());
+        fanOut.outlook(),
+        merged.path().afterBatching(merged.leftAtNanos() - arrivedNanos));
   }
 }

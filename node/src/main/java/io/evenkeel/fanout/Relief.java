@@ -2,7 +2,9 @@ package io.evenkeel.fanout;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.HedgePolicy.Kind;
 import io.evenkeel.runtime.Lists;
+import io.evenkeel.runtime.PeerState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,22 +33,16 @@ final class Relief {
   /** A server that is less busy than this has no queue to speak of. */
   private static final double BUSY = 0.7;
 
-  /** A late server that has sent no reply for this long has stopped, though it may answer pings. */
-  private static final long STOPPED_NANOS = 20 * Tick.NANOS;
-
   /** One that is busier than this has a queue to work off. */
   private static final double QUEUING = 0.9;
 
   /** A server that is busier by this part of its time gets 1/e as many covers. */
   private static final double BUSIER = 0.07;
 
-  // A relay spends its servers' time on latency freely while the median one is less busy than the
-  // first of these, and not at all from the second on.
+  // A server rests for being overdue while the median one is less busy than the first of these, and
+  // from the second on only to work off a queue.
   private static final double EASY = 0.6;
   private static final double FULL = 0.8;
-
-  /** Spare time stretches a relay's budget for asking twice by up to this many times itself. */
-  private static final double DISCOUNT = 3;
 
   private final Peers peers;
   private final boolean asRelay;
@@ -74,53 +70,36 @@ final class Relief {
   }
 
   /**
-   * Whose work this node gives to others: the late, and the slow whose turn it is. A relay leaves
-   * the slow to the {@link Rota}, as its own covers are mostly outside its range, where each takes
-   * a request.
+   * Whose work this node gives to others: those that the policy avoids, and the slow whose turn it
+   * is. A relay leaves the slow to the {@link Rota}, as its own covers are mostly outside its
+   * range, where each takes a request. Only a few are avoided that answer pings, or their work
+   * would make more servers slow, until all were.
    */
   Set<Address> toRelieve(ScopeCutter.Cut cut, double weight) {
     peers.loop.requireInLoop();
     if (cut.tiers() > 0) {
       return Set.of();
     }
-    int few = affordable() < 1 ? 0 : few(cut.owners().size());
-    Set<Address> relieved =
-        peers.lateness.toRelieve(cut.owners().stream().map(peers::address), few);
-    if (asRelay) {
-      return affordableOf(relieved, cut, weight);
-    }
+    int few = few(cut.owners().size());
+    Set<Address> relieved = new HashSet<>();
     for (int owner : cut.owners()) {
+      Address address = peers.address(owner);
+      if ((relieved.size() <= few || peers.detector.stateOf(address).isAtLeast(PeerState.SUSPECT))
+          && peers.avoids(Kind.SEARCH, address)) {
+        relieved.add(address);
+        if (peers.hasStopped(address)) {
+          absent.add(owner);
+        } else {
+          peers.budget.spend(costOfCovers(weight, cut.shares().size() / cut.owners().size()));
+        }
+      }
+    }
+    for (int owner : asRelay ? List.<Integer>of() : cut.owners()) {
       if (relieved.size() < few && peers.get(owner).sitsOut(restOf(owner))) {
         relieved.add(peers.address(owner));
       }
     }
     return relieved;
-  }
-
-  /** On starved machines many are silent for a moment, and covering them all would starve more. */
-  private Set<Address> affordableOf(Set<Address> late, ScopeCutter.Cut cut, double weight) {
-    Set<Address> chosen = new HashSet<>();
-    for (int owner : cut.owners()) {
-      Address address = peers.address(owner);
-      boolean hasTurn = chosen.size() <= few(cut.owners().size());
-      if (peers.lateness.isGone(address) || (hasTurn && hasStopped(address))) {
-        chosen.add(address);
-        absent.add(owner);
-      } else if (hasTurn
-          && late.contains(address)
-          && !gather.isStrained()
-          && peers.budget.allows(1)) {
-        chosen.add(address);
-        peers.budget.spend(costOfCovers(weight, cut.shares().size() / cut.owners().size()));
-      }
-    }
-    return chosen;
-  }
-
-  private boolean hasStopped(Address server) {
-    return gather.isSilent(server)
-        || (peers.lateness.isLate(server)
-            && nowNanos - peers.link(server).heardAtNanos > STOPPED_NANOS + 2 * peers.usualNanos);
   }
 
   /**
@@ -147,25 +126,19 @@ final class Relief {
   private double restOf(int owner) {
     Peer peer = peers.get(owner);
     Load load = peer.load(nowNanos);
-    double affordable = load.busy() > QUEUING ? 1 : affordable();
+    double affordable =
+        load.busy() > QUEUING ? 1 : Math.clamp((FULL - peers.medianBusy) / (FULL - EASY), 0, 1);
     return load.capacity() < capacity
         ? Math.max(affordable * peer.restForLateness(nowNanos), restForLoad(peer))
         : 0;
-  }
-
-  private double affordable() {
-    if (!asRelay) {
-      return 1;
-    }
-    return gather.isStrained() ? 0 : Math.clamp((FULL - peers.medianBusy) / (FULL - EASY), 0, 1);
   }
 
   /**
    * What so many requests in the place of one take of the budget. About half of a request's cost is
    * fixed, and half follows its shares.
    */
-  double costOfCovers(double weight, int requests) {
-    return weight * (1 + requests) / 2 / (asRelay ? 1 + DISCOUNT * affordable() : 1);
+  static double costOfCovers(double weight, int requests) {
+    return weight * (1 + requests) / 2;
   }
 
   /** A capacity takes seconds to recover, so the server must still be busy and behind as well. */

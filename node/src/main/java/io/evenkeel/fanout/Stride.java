@@ -17,10 +17,12 @@ final class Stride {
   private static final int HELD_FRAMES = 15;
 
   private final Clock clock;
+  private final long nanosPerTick;
   private int ticks = 1;
   private long neededAtNanos;
 
-  Stride(Clock clock) {
+  Stride(Clock clock, FanOutTiming timing) {
+    nanosPerTick = timing.strideNanos();
     this.clock = clock;
   }
 
@@ -28,8 +30,17 @@ final class Stride {
    * What counts of a request's time. A server's threads take frames in turn, and a frame that is
    * already large would gain little by growing.
    */
-  static long countedNanos(long travelNanos, long heldNanos, int threads, int searches) {
-    return travelNanos + heldNanos / threads * LARGE_FRAME / Math.max(LARGE_FRAME, searches);
+  static long countedNanos(
+      long travelNanos, long heldNanos, int threads, int searches, double perSecond) {
+    return travelNanos
+        + Math.min(
+            heldNanos / threads * LARGE_FRAME / Math.max(LARGE_FRAME, searches),
+            longestUsefulNanos(perSecond));
+  }
+
+  /** Frames that are further apart than this, at that rate of searches, save the servers little. */
+  static long longestUsefulNanos(double perSecond) {
+    return (long) (1.25 * LARGE_FRAME * 1e9 / perSecond);
   }
 
   /** The least gap of a router without relays, which need not wait for more than a large frame. */
@@ -39,7 +50,7 @@ final class Stride {
 
   /** Notes that the servers now take that long over a frame. */
   synchronized void need(long frameNanos) {
-    int needed = Integer.highestOneBit(Math.clamp(frameNanos / Tick.NANOS, 1, LONGEST));
+    int needed = Integer.highestOneBit(Math.clamp(frameNanos / nanosPerTick, 1, LONGEST));
     if (needed >= ticks()) {
       ticks = needed;
       neededAtNanos = clock.nowNanos();

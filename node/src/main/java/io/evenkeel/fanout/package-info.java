@@ -7,7 +7,8 @@
  * Either is a <em>duty</em>, which a <em>spare</em> can take over. A <em>cover</em> is another
  * member answering a share. The <em>rota</em> says which slow owners are covered in each frame. A
  * <em>hedge</em> is a second attempt at a request that is overdue. {@link
- * io.evenkeel.runtime.Lateness} says who is late.
+ * io.evenkeel.runtime.HedgePolicy} says when, and {@link io.evenkeel.fanout.FanOutTiming} has the
+ * other times.
  *
  * <p>Public classes are thread-safe unless they say otherwise. The rest are confined to one loop.
  */

@@ -151,7 +151,7 @@ final class Backfill {
 
   /** A silent peer comes last, and is asked through another in case only the link is cut. */
   private List<Address> routesTo(List<Address> peers) {
-    List<Address> heard = peers.stream().filter(peer -> !calls.lateness().isSilent(peer)).toList();
+    List<Address> heard = peers.stream().filter(peer -> !calls.detector().isDown(peer)).toList();
     Stream<Address> silent = peers.stream().filter(peer -> !heard.contains(peer));
     return Stream.concat(
             heard.stream(),
@@ -168,7 +168,7 @@ final class Backfill {
         .call(peer, ask, ViewTiming.CALL)
         .exceptionally(
             _ -> {
-              calls.lateness().suspect(peer);
+              calls.detector().watch(peer);
               return new Versions(null, true);
             })
         .thenComposeAsync(

@@ -87,8 +87,7 @@ public record RouterWiring(
   /** In a wide cluster, one thread cannot carry a root's or a relay's traffic. */
   public static int networkThreads(ClusterConfig cluster, int cores) {
     return Integer.getInteger(
-        "evenkeel.networkThreads",
-        Math.max(1, Math.min(cores / 2, cluster.initialServers() / 100)));
+        "evenkeel.networkThreads", Math.max(1, Math.min(cores / 2, cluster.initialServers() / 24)));
   }
 
   /** How the servers have done that this router asks, for itself or as a relay. */

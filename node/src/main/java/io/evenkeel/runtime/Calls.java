@@ -75,7 +75,8 @@ public final class Calls {
   private final Loop loop;
   private final Map<Class<?>, Handler> handlers = new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
-  private final Lateness lateness;
+  private final FailureDetector detector;
+  private final HedgeBudget readHedges;
   private long nextId;
 
   /** Timeouts run on the loop. Replies complete their futures on the network's own thread. */
@@ -84,15 +85,21 @@ public final class Calls {
     this.loop = loop;
     // A random start keeps a reply meant for an earlier boot from matching a call of this one.
     nextId = loop.random().nextLong() >>> 2;
-    lateness = new Lateness(network, loop);
+    detector = new FailureDetector(network, loop);
+    readHedges = new HedgeBudget(loop);
     FeatureLevel.serve(network, this);
     network.listen(Envelope.class, Runnable::run, this::receive);
     network.onUnreachable(Runnable::run, this::unreachable);
   }
 
   /** How this node judges its peers. */
-  public Lateness lateness() {
-    return lateness;
+  public FailureDetector detector() {
+    return detector;
+  }
+
+  /** Each fan-out has a budget of its own, so that none can use up what another needs. */
+  public HedgeBudget readHedges() {
+    return readHedges;
   }
 
   /** This node's address. */

@@ -4,9 +4,9 @@
  *
  * <p>A <em>loop</em> runs tasks one at a time, and state confined to a loop needs no lock. A
  * <em>message</em> travels one way and may be lost, repeated or overtaken. A <em>call</em> pairs a
- * request with its reply. <em>Lateness</em> is a node's judgement of which peers to work around.
- * <em>Headroom</em> is the part of its full pace at which work that can wait should run. Every type
- * here may be used from any thread unless it says otherwise.
+ * request with its reply. The <em>failure detector</em> judges peers, and a <em>hedge</em> makes an
+ * overdue request again elsewhere. <em>Headroom</em> is the part of its full pace at which work
+ * that can wait should run. Every type here may be used from any thread unless it says otherwise.
  */
 @NullMarked
 package io.evenkeel.runtime;

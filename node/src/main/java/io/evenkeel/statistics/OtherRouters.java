@@ -49,7 +49,7 @@ final class OtherRouters {
       answered =
           Futures.all(
               routers.get().stream()
-                  .filter(each -> !each.equals(calls.self()) && !calls.lateness().isSilent(each))
+                  .filter(each -> !each.equals(calls.self()) && !calls.detector().isDown(each))
                   .sorted(Comparator.comparing(Address::toString))
                   .map(this::ask)
                   .toList());
@@ -62,7 +62,7 @@ final class OtherRouters {
         .call(router, last, TIMEOUT)
         .exceptionally(
             _ -> {
-              calls.lateness().unreachable(router);
+              calls.detector().unreachable(router);
               return false;
             });
   }

@@ -64,6 +64,9 @@ final class FanOutRig {
   /** By what part the routers' shared clock runs fast. Their timers then fire late by it. */
   double clockGain;
 
+  /** The part of the servers' machines that is idle. */
+  double idle = 1;
+
   int viewsOpened;
   int plansRun;
   int framesQueued;
@@ -116,7 +119,7 @@ final class FanOutRig {
           maps,
           (_, _, shares) -> open(id, shares),
           guard,
-          new ShareServer.Threads(searching, searching));
+          new ShareServer.Threads(searching, searching, 1, () -> idle));
     }
     IntStream.range(0, otherRouters).forEach(i -> relays.add(world.boot(new Address("relay", i))));
     var roster =

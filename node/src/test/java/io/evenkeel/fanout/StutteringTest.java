@@ -35,6 +35,7 @@ class StutteringTest {
   @Test
   void falseAlarmsSoonStopCausingCoversAndCalmRestoresQuickOnes() {
     var rig = new FanOutRig(1, 12, 0);
+    rig.idle = 0;
     var random = new Random(1);
     assertThat(coversInStutters(rig, random, 10)).isPositive();
     assertThat(coversInStutters(rig, random, 50)).as("about 750 if nothing adapts").isLessThan(200);

@@ -12,13 +12,18 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.Wanted;
 import io.evenkeel.replication.client.PendingRead.Lookup;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.Lateness;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.FailureDetector;
+import io.evenkeel.runtime.HedgeBudget;
+import io.evenkeel.runtime.HedgePolicy;
+import io.evenkeel.runtime.HedgePolicy.Decision;
+import io.evenkeel.runtime.HedgePolicy.Kind;
+import io.evenkeel.runtime.HedgePolicy.Pending;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.WatchedClock;
 import io.evenkeel.store.Listing;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,22 +37,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads listings by id for every caller on a router. The ids that are waiting travel together, one
- * message to a server. An id whose message is {@linkplain Lateness overdue}, or that its server
+ * message to a server. An id whose message is {@linkplain HedgePolicy overdue}, or that its server
  * cannot vouch for, goes to the next member, and the first answer stands.
  */
 final class ReadSender {
-  private static final Duration SWEEP = Duration.ofMillis(10);
+  private static final HedgePolicy POLICY = HedgePolicy.CONFIGURED;
+  private static final int BULKY_TIMES = 8;
   private static final long FORGOTTEN = 10 * Timing.SECOND;
   private static final int IDS_PER_MESSAGE = 256;
 
   /** With more than this at once, reading costs more than messages do, and is spread evenly. */
   private static final int FEW_IDS_PER_SERVER = 6;
 
-  /** What a message weighs in the retry budget, against a frame of searches. */
+  /** What a message weighs in the budget for hedges, against a frame of searches. */
   private static final double WEIGHT = 0.1;
 
-  /** A read gets twice the grace, as every router would ping a server for each short pause. */
-  private static final int HOPS = 2;
+  /** Every router would ping a server for each short pause, if it owed a read any sooner. */
+  private static final long OWED_AFTER = 20 * Timing.MILLI;
 
   /** The usual time is a moving average over about this many messages. */
   private static final int MESSAGES_AVERAGED = 64;
@@ -55,7 +61,7 @@ final class ReadSender {
   /** Slower replies come from some fault, and must not make the next fault harder to see. */
   private static final long SLOWEST_USUAL = 40 * Timing.MILLI;
 
-  /** How long a member may hold an id before the next is asked too. That makes nobody late. */
+  /** How long a member may hold an id before the next is asked too. That makes nobody slow. */
   private static final long HELD_ALLOWANCE = 250 * Timing.MILLI;
 
   private record Destination(int server, long indexId, Excerpts.Known excerpt, boolean bulky) {}
@@ -65,7 +71,7 @@ final class ReadSender {
     final Destination to;
     final long atNanos;
     final List<Lookup> lookups;
-    Lateness.@Nullable Debt debt;
+    FailureDetector.@Nullable Debt debt;
     boolean retried;
 
     /** If this awaits the sequel to a reply, the places of its ids in that. */
@@ -86,7 +92,8 @@ final class ReadSender {
   private final Executor asker;
   private final WatchedClock watched;
   private final Network network;
-  private final Lateness lateness;
+  private final FailureDetector detector;
+  private final HedgeBudget budget;
   private final MapSource maps;
   private final ListingCache cache;
   private final ReadRoom room;
@@ -111,7 +118,7 @@ final class ReadSender {
       Loop loop,
       Executor asker,
       Network network,
-      Lateness lateness,
+      Calls calls,
       MapSource maps,
       ListingCache cache,
       ReadRoom room) {
@@ -120,7 +127,8 @@ final class ReadSender {
     this.loop = loop;
     this.asker = asker;
     this.network = network;
-    this.lateness = lateness;
+    detector = calls.detector();
+    budget = calls.readHedges();
     this.maps = maps;
     watched = new WatchedClock(loop);
     // A random start keeps a reply meant for an earlier run from matching a message of this one.
@@ -148,7 +156,7 @@ final class ReadSender {
     flush(map);
     if (!sweeping) {
       sweeping = true;
-      loop.schedule(SWEEP, this::sweep);
+      watched.checkAfter(POLICY.checkNanos(budget.slack()), this::sweep);
     }
   }
 
@@ -251,7 +259,7 @@ final class ReadSender {
   }
 
   private boolean promising(ClusterMap map, Group group, int server) {
-    return map.serves(server, group) && !lateness.isLate(map.server(server).address());
+    return map.serves(server, group) && detector.isHealthy(map.server(server).address());
   }
 
   private void flush(ClusterMap map) {
@@ -271,7 +279,7 @@ final class ReadSender {
     var ids = new ArrayList<Wanted>(lookups.size());
     lookups.forEach(lookup -> ids.add(lookup.wanted));
     sent.put(nextNumber, new Sent(to, watched.nowNanos(), lookups));
-    lateness.budget().earn(WEIGHT);
+    budget.earn(WEIGHT);
     long mostBytes = to.excerpt.likelyBytes(ids.size());
     network.send(
         map.server(to.server).address(),
@@ -354,7 +362,7 @@ final class ReadSender {
     sent.values()
         .removeIf(each -> map.server(each.to.server).address().equals(address) && lost.add(each));
     if (!lost.isEmpty()) {
-      lateness.unreachable(address);
+      detector.unreachable(address);
     }
     for (Sent message : lost) {
       message.lookups.stream()
@@ -388,7 +396,7 @@ final class ReadSender {
     flush(map);
     sweeping = !reads.isEmpty();
     if (sweeping) {
-      loop.schedule(SWEEP, this::sweep);
+      watched.checkAfter(POLICY.checkNanos(budget.slack()), this::sweep);
     }
   }
 
@@ -415,24 +423,41 @@ final class ReadSender {
     return false;
   }
 
-  /** A large read takes long wherever it goes, so it is given longer and makes nobody late. */
+  /** A large read takes long wherever it goes, so it is given longer and makes nobody slow. */
   private void retryIfOverdue(ClusterMap map, Sent message, long now) {
-    long allowed = message.held() ? HELD_ALLOWANCE : allowanceNanos() * (message.to.bulky ? 4 : 1);
-    if (message.retried || now - message.atNanos < allowed) {
+    if (message.retried && message.debt != null) {
       return;
     }
     int server = message.to.server;
-    if (message.debt == null && !message.to.bulky && !message.held()) {
-      message.debt = lateness.overdue(map.server(server).address());
+    Address address = map.server(server).address();
+    long ageNanos = (now - message.atNanos) / (message.to.bulky ? BULKY_TIMES : 1);
+    boolean plain = !message.to.bulky && !message.held();
+    if (plain && message.debt == null && ageNanos >= OWED_AFTER + 2 * usualNanos) {
+      message.debt = detector.overdue(address);
+    }
+    if (message.retried
+        || !(message.held()
+            ? now - message.atNanos >= HELD_ALLOWANCE
+            : hedges(server, address, ageNanos))) {
+      return;
     }
     List<Lookup> waiting =
         message.lookups.stream().filter(each -> each.open() && each.lastServer == server).toList();
-    boolean free = waiting.isEmpty() || message.held();
-    if (free || lateness.budget().allows((double) (now - message.atNanos) / allowanceNanos())) {
-      lateness.budget().spend(free ? 0 : WEIGHT);
-      message.retried = true;
-      waiting.forEach(lookup -> retry(map, lookup));
+    budget.spend(waiting.isEmpty() || message.held() ? 0 : WEIGHT);
+    message.retried = true;
+    waiting.forEach(lookup -> retry(map, lookup));
+  }
+
+  private boolean hedges(int server, Address address, long ageNanos) {
+    if (ageNanos < POLICY.eager().nanos(usualNanos, 1)) {
+      return false;
     }
+    Long replied = repliedNanos.get(server);
+    long quietNanos = replied == null ? ageNanos : Math.min(ageNanos, loop.nowNanos() - replied);
+    boolean stuck = ageNanos >= POLICY.stuckNanos();
+    var read = new Pending(Kind.READ, 1, ageNanos, quietNanos, usualNanos, true, stuck, false);
+    Decision decision = POLICY.decide(read, detector.stateOf(address), budget.funds());
+    return decision == Decision.HEDGE || decision == Decision.FAIL_OVER;
   }
 
   /** An id that no member has answered for must not keep the rest of its read from being asked. */
@@ -448,6 +473,6 @@ final class ReadSender {
   }
 
   private long allowanceNanos() {
-    return Lateness.allowanceNanos(usualNanos, HOPS);
+    return POLICY.thrifty().nanos(usualNanos, 2);
   }
 }

@@ -137,7 +137,7 @@ final class RefreshSender {
         if (asked.add(server)) {
           ask(map.server(server));
         } else {
-          calls.lateness().suspect(map.server(server).address());
+          calls.detector().watch(map.server(server).address());
         }
       }
       pingByDetours();
@@ -146,9 +146,9 @@ final class RefreshSender {
 
     /** It is not, if only its link to this router is cut. */
     private boolean isDown(ServerInfo server) {
-      return (unreachable.contains(server.id()) || calls.lateness().isLost(server.address()))
+      return (unreachable.contains(server.id()) || calls.detector().isLost(server.address()))
           && !confirmed.isEmpty()
-          && calls.lateness().isSilent(detourTo(server));
+          && calls.detector().isDown(detourTo(server));
     }
 
     private void pingByDetours() {
@@ -156,9 +156,8 @@ final class RefreshSender {
         awaited.stream()
             .map(id -> maps.current().server(id))
             .filter(
-                each ->
-                    unreachable.contains(each.id()) || calls.lateness().isSilent(each.address()))
-            .forEach(each -> calls.lateness().suspect(detourTo(each)));
+                each -> unreachable.contains(each.id()) || calls.detector().isDown(each.address()))
+            .forEach(each -> calls.detector().watch(detourTo(each)));
       }
     }
 

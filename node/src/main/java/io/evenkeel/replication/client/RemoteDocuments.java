@@ -81,7 +81,7 @@ public final class RemoteDocuments implements DocumentClient {
             loops.reads,
             loops.asker,
             network,
-            calls.lateness(),
+            calls,
             maps,
             new ListingCache(CACHE_BYTES),
             new ReadRoom(memory));

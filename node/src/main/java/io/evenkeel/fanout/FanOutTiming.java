@@ -1,0 +1,35 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.runtime.HedgePolicy;
+import io.evenkeel.runtime.Tunable;
+
+/**
+ * The times that a search's frame waits by.
+ *
+ * @param rootLeadNanos how long before a tick a router sends to a root at the latest
+ * @param relayLeadNanos the same for a node that sends to relays. A frame that comes after the tick
+ *     waits for the next
+ * @param quietNanos a relay replies on every tick, and is pinged once it is this much later
+ * @param strideNanos frames are sent on every second tick once servers take twice this over one,
+ *     and on every fourth from four times
+ * @param retryNanos the pause before shares that nobody could answer are asked for again
+ */
+record FanOutTiming(
+    HedgePolicy hedging,
+    long rootGapNanos,
+    long rootLeadNanos,
+    long relayLeadNanos,
+    long quietNanos,
+    long strideNanos,
+    long retryNanos) {
+  /** The defaults, unless system properties change them. */
+  static final FanOutTiming CONFIGURED =
+      new FanOutTiming(
+          HedgePolicy.CONFIGURED,
+          Tunable.nanos("rootGap", 2.5),
+          Tunable.nanos("rootLead", 11.5),
+          Tunable.nanos("relayLead", 7),
+          Tunable.nanos("quiet", 2),
+          Tunable.nanos("stride", 10),
+          Tunable.nanos("retry", 50));
+}
