@@ -52,3 +52,5 @@ An update is a read and a conditional write at the router, so N clients on one l
 | **The leader runs the script again, if only numbers differ** | Chosen. The router's check and words still hold. The same load made 243 to 285 a second, and a bulk of 3,000 increments to one id took 0.74 s. |
 
 Those are single runs of cold nodes that shared three cores with their client. One OpenSearch node without a replica made about 720 a second, and took 0.36 s.
+
+To see `verify` catch a fault, two builds were spoiled: one leader stored the router's stale result, and one ran the script twice. They broke 85 of 86 and 75 of 77 checks of the counter. The real build broke none of 523, under five faults.

@@ -90,7 +90,7 @@ record SearchQuery(
             ? Node.ALL
             : new QueryParser(context).filter(circumstances.filter());
     if (circumstances.purpose() == Circumstances.Purpose.SCROLL && search.get("slice") != null) {
-      scope = Nodes.filtered(scope, slice(search.object("slice"), circumstances));
+      scope = Nodes.filtered(scope, slice(search.object("slice"), context));
     }
     context.preliminaries().narrowTo(scope);
     context.hideFromHits();
@@ -149,11 +149,8 @@ record SearchQuery(
   }
 
   /** Slices by id are as good as those by any field, and no edit moves a listing between them. */
-  private static Node slice(Options options, Circumstances circumstances) {
-    if (circumstances.featureLevel() < PinnedView.LEVEL) {
-      throw options.error(
-          "needs feature level " + PinnedView.LEVEL + ". Finish the upgrade of every node first");
-    }
+  private static Node slice(Options options, ParseContext context) {
+    context.requireLevel(PinnedView.LEVEL, "[slice]");
     options.require("id");
     options.require("max");
     options.get("field");

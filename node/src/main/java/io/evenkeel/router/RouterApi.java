@@ -149,6 +149,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
     var recent = new RecentSearches();
     Function<Indexes, List<Route>> ofListings =
         seen -> {
+          var reads = new ReadEndpoints(seen, documents, refresher);
           var finder = new Searcher(seen, searchService, coordination, time, null);
           return Stream.of(
                   RootEndpoint.routes(cluster, name),
@@ -158,9 +159,9 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                   new Aliases(seen, coordination).routes(),
                   new Analyze(seen).routes(),
                   new WriteEndpoints(seen, documents, refresher, writes).routes(),
-                  new ReadEndpoints(seen, documents, refresher).routes(),
+                  reads.routes(),
                   new Export(seen, documents, coordination).routes(),
-                  new SearchEndpoints(finder, log, recent).routes(),
+                  new SearchEndpoints(finder, log, recent, reads::lookUp).routes(),
                   ByQuery.routes(finder, refresher, tasks),
                   new TaskEndpoints(tasks).routes(),
                   new Scrolls(finder).routes(),

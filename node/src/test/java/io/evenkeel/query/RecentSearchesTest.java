@@ -109,7 +109,15 @@ class RecentSearchesTest {
     check(
         PARSER.under(
             new Circumstances(
-                filter, none.pipelines(), List.of(), List.of(), none.purpose(), 16, false, null)),
+                filter,
+                none.pipelines(),
+                List.of(),
+                List.of(),
+                none.purpose(),
+                16,
+                false,
+                null,
+                Map.of())),
         body);
     assertThat(recent.read(PARSER, 1, body.getBytes(UTF_8), Map.of("size", "4")).size())
         .isEqualTo(4);

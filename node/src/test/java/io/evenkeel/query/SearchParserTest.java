@@ -60,7 +60,7 @@ class SearchParserTest {
         Arguments.of(
             "{'size':999,'collapse':{'field':'city','inner_hits':{'name':'a','size':99}}}",
             "10000 hits"),
-        Arguments.of("{'query':{'regexp':{'city':'A.*'}}}", "[regexp]"),
+        Arguments.of("{'query':{'span_term':{'city':'A'}}}", "[span_term]"),
         Arguments.of("{'query':{'function_score':{'script_score':{}}}}", "[script]"),
         Arguments.of("{'aggs':{'a':{'extended_stats':{'field':'n'}}}}", "[extended_stats]"),
         Arguments.of("{'aggs':{'a':{'terms':{'field':'n','missing':1.5}}}}", "whole numbers"),

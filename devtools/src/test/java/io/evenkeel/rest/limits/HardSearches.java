@@ -96,6 +96,14 @@ final class HardSearches {
           entry(
               "rank_feature",
               any(500, "{'rank_feature':{'field':'rank','saturation':{'pivot':1#}}}")),
+          entry("regexp", any(100, "{'regexp':{'tag':'.*#.{3}'}}")),
+          entry(
+              "terms_set",
+              any(
+                  3,
+                  "{'terms_set':{'tag':{'minimum_should_match_field':'pay','terms':["
+                      + list(250, "'#'")
+                      + "]}}}")),
           entry(
               "script",
               any(

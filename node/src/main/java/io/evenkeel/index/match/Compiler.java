@@ -57,6 +57,10 @@ public final class Compiler {
       case Node.TermSet n -> expanded(n, n.field(), in);
       case Node.TermRange n -> expanded(n, n.field(), in);
       case Node.Wildcard n -> expanded(n, n.field(), in);
+      case Node.Regexp n -> expanded(n, n.field(), in);
+      case Node.NearPrefix n -> expanded(n, n.field(), in);
+      case Node.AtLeast n ->
+          new AtLeastClause(compile(n.query(), in, true), n.required(), in, scratch);
       case Node.Caseless n -> expanded(n, n.field(), in);
       case Node.Fuzzy n -> fuzzy(n, in, scored);
       case Node.Slice n -> new SliceClause(n, in, scratch);

@@ -52,6 +52,9 @@ public final class NodeText {
               + (n.includeUpper() ? "]" : "}");
       case Node.Prefix n -> n.field() + ":" + n.prefix() + "*";
       case Node.Wildcard n -> n.field() + ":" + n.pattern();
+      case Node.Regexp n -> n.field() + ":/" + n.pattern() + "/";
+      case Node.NearPrefix n -> n.field() + ":" + n.text() + "~" + n.edits() + "*";
+      case Node.AtLeast n -> "at least [" + n.required().source() + "] of (" + of(n.query()) + ")";
       case Node.Caseless n -> "CaseInsensitive(" + n.field() + ":" + n.pattern() + ")";
       case Node.NumberRange n ->
           n.field() + ":[" + number(n.field(), n.min()) + " TO " + number(n.field(), n.max()) + "]";

@@ -1,7 +1,11 @@
 package io.evenkeel.query.lucene;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.evenkeel.query.plan.Node;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.AutomatonQuery;
@@ -9,6 +13,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
+import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
@@ -49,18 +54,50 @@ public final class Patterns {
 
   /** What accepts the keywords that fit one of Lucene's regular expressions. */
   public static ByteRunAutomaton regularExpression(String pattern) {
+    return new ByteRunAutomaton(automaton(pattern, RegExp.ALL, 0));
+  }
+
+  static Query regularExpression(Node.Regexp node) {
+    return new AutomatonQuery(
+        new Term(node.field(), node.pattern()),
+        automaton(node.pattern(), node.flags(), node.caseless() ? RegExp.CASE_INSENSITIVE : 0));
+  }
+
+  static Query nearPrefix(Node.NearPrefix node) {
+    int[] units =
+        (node.inBytes() ? new String(node.text().getBytes(UTF_8), ISO_8859_1) : node.text())
+            .codePoints()
+            .toArray();
+    int highest = node.inBytes() ? 0xff : Character.MAX_CODE_POINT;
+    Automaton anything = node.inBytes() ? Automata.makeAnyBinary() : Automata.makeAnyString();
+    int[] rest = Arrays.copyOfRange(units, node.shared(), units.length);
+    Automaton near =
+        new LevenshteinAutomata(rest, highest, node.transpositions()).toAutomaton(node.edits());
+    Automaton ending = determinized(Operations.concatenate(List.of(near, anything)));
+    if (node.noMore()) {
+      Automaton same = Operations.concatenate(List.of(Automata.makeChar(rest[0]), anything));
+      ending = Operations.minus(ending, same, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+    }
+    Automaton whole =
+        Operations.concatenate(List.of(Automata.makeString(units, 0, node.shared()), ending));
+    return new AutomatonQuery(
+        new Term(node.field(), node.text()), determinized(whole), node.inBytes());
+  }
+
+  private static Automaton automaton(String pattern, int syntaxFlags, int matchFlags) {
     if (pattern.chars().filter(c -> c == '(').count() > MAX_BRACKETS) {
       throw new IllegalArgumentException(
           "a regular expression is limited to " + MAX_BRACKETS + " brackets");
     }
-    RegExp parsed = pattern.length() > MAX_SIZE ? null : new RegExp(pattern);
+    RegExp parsed =
+        pattern.length() > MAX_SIZE ? null : new RegExp(pattern, syntaxFlags, matchFlags);
     if (parsed == null || size(parsed) > MAX_SIZE) {
       throw new IllegalArgumentException(
           "a regular expression is limited to "
               + MAX_SIZE
               + " characters, with its repeats written out");
     }
-    return new ByteRunAutomaton(determinized(parsed.toAutomaton()));
+    return determinized(parsed.toAutomaton());
   }
 
   /** Lucene builds repeats and intersections in full before it applies any limit. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param onSomeServers whether it searches the listings of only some servers
  * @param shownKeys null unless an earlier try made too many buckets on a server, so that this one
  *     makes fewer. Then the keys that each facet in order of a metric is known to show
+ * @param lookedUp the values of those of its lookups that have been read
  */
 public record Circumstances(
     @Nullable JsonNode filter,
@@ -30,7 +31,8 @@ public record Circumstances(
     Purpose purpose,
     int featureLevel,
     boolean onSomeServers,
-    @Nullable Map<Integer, Set<String>> shownKeys) {
+    @Nullable Map<Integer, Set<String>> shownKeys,
+    Map<TermsLookup, List<String>> lookedUp) {
 
   /** What the matches are for. */
   public enum Purpose {
@@ -50,7 +52,8 @@ public record Circumstances(
           Purpose.SEARCH,
           FeatureLevel.NEWEST,
           false,
-          null);
+          null,
+          Map.of());
 
   /** Whether they are those of a first try at a search of a whole index. */
   public boolean arePlain() {
@@ -59,12 +62,21 @@ public record Circumstances(
         && expansions.isEmpty()
         && purpose == Purpose.SEARCH
         && !onSomeServers
-        && shownKeys == null;
+        && shownKeys == null
+        && lookedUp.isEmpty();
   }
 
   public Circumstances withPurpose(Purpose other) {
     return new Circumstances(
-        filter, pipelines, findings, expansions, other, featureLevel, onSomeServers, shownKeys);
+        filter,
+        pipelines,
+        findings,
+        expansions,
+        other,
+        featureLevel,
+        onSomeServers,
+        shownKeys,
+        lookedUp);
   }
 
   public Circumstances withEarlier(Preliminaries.Finding finding) {
@@ -76,7 +88,8 @@ public record Circumstances(
         purpose,
         featureLevel,
         onSomeServers,
-        shownKeys);
+        shownKeys,
+        lookedUp);
   }
 
   public Circumstances withExpansions(List<Expansions.Known> more) {
@@ -88,16 +101,38 @@ public record Circumstances(
         purpose,
         featureLevel,
         onSomeServers,
-        shownKeys);
+        shownKeys,
+        lookedUp);
   }
 
   public Circumstances withSomeServers() {
     return new Circumstances(
-        filter, pipelines, findings, expansions, purpose, featureLevel, true, shownKeys);
+        filter, pipelines, findings, expansions, purpose, featureLevel, true, shownKeys, lookedUp);
   }
 
   public Circumstances withFewerBuckets(Map<Integer, Set<String>> keys) {
     return new Circumstances(
-        filter, pipelines, findings, expansions, purpose, featureLevel, onSomeServers, keys);
+        filter,
+        pipelines,
+        findings,
+        expansions,
+        purpose,
+        featureLevel,
+        onSomeServers,
+        keys,
+        lookedUp);
+  }
+
+  public Circumstances withLookedUp(Map<TermsLookup, List<String>> values) {
+    return new Circumstances(
+        filter,
+        pipelines,
+        findings,
+        expansions,
+        purpose,
+        featureLevel,
+        onSomeServers,
+        shownKeys,
+        values);
   }
 }

@@ -49,7 +49,7 @@ public final class NullOptions {
       String key = option.getKey();
       boolean data =
           (key.equals("doc") && (name.equals("like") || name.equals("unlike")))
-              || (key.equals("params") && name.equals("script") && option.getValue().isObject());
+              || (key.equals("params") && name.endsWith("script") && option.getValue().isObject());
       String found =
           data || (bounded && BOUNDS.contains(key) && option.getValue().isNull())
               ? null

@@ -23,6 +23,8 @@ public final class QueryParser {
           "fuzzy",
           "prefix",
           "wildcard",
+          "regexp",
+          "terms_set",
           "range",
           "match",
           "match_phrase",
@@ -112,6 +114,9 @@ public final class QueryParser {
           onField(type, options, "value", (field, own) -> values.fuzzy(field, own, boost));
       case "prefix" -> filterOnField(type, options, "value", boost, values::prefix);
       case "wildcard" -> filterOnField(type, options, "value", boost, values::wildcard);
+      case "regexp" -> filterOnField(type, options, "value", boost, values::regexp);
+      case "terms_set" ->
+          onField(type, options, null, (field, own) -> TermsSet.parse(context, field, own, boost));
       case "range" ->
           filterOnField(
               type, options, null, boost, (field, own) -> RangeQueries.parse(context, field, own));

@@ -13,7 +13,6 @@ import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.script.ScriptText;
 import io.evenkeel.query.script.SearchScript;
 import io.evenkeel.query.script.SearchScript.Use;
-import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
@@ -85,17 +84,15 @@ final class Scripts {
   }
 
   private static Script read(ParseContext context, Options options, Use use) {
-    if (context.circumstances().featureLevel() < Script.LEVEL) {
-      throw ApiException.badRequest(
-          "scripts need feature level "
-              + Script.LEVEL
-              + ". Finish the upgrade of every node first");
-    }
+    return read(context, ScriptText.of(options.require("script")), use);
+  }
+
+  static Script read(ParseContext context, ScriptText text, Use use) {
+    context.requireLevel(Script.LEVEL, "a script or [terms_set]");
     for (int i = 0; i < CLAUSES; i++) {
       context.countClause();
     }
-    return SearchScript.checked(
-        ScriptText.of(options.require("script")), use, name -> field(context, name));
+    return SearchScript.checked(text, use, name -> field(context, name));
   }
 
   private static Script.@Nullable Field field(ParseContext context, String name) {

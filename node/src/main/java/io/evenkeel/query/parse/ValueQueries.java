@@ -2,6 +2,7 @@ package io.evenkeel.query.parse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
@@ -21,11 +22,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import org.apache.lucene.util.automaton.RegExp;
 
 /** Queries on values as they are indexed, without analysis. */
 final class ValueQueries {
   private static final int MAX_TERMS = 65_536;
   static final int MAX_PATTERN_BYTES = 500;
+
+  @SuppressWarnings("deprecation") // OpenSearch still has it.
+  private static final int COMPLEMENT = RegExp.DEPRECATED_COMPLEMENT;
 
   private final ParseContext context;
 
@@ -78,15 +83,20 @@ final class ValueQueries {
 
   Node terms(Options options) {
     String path = options.soleRemaining("field");
-    if (!options.require(path).isArray()) {
-      throw options.error("needs an array of values for [" + path + "]; lookups are not supported");
+    JsonNode given = options.require(path);
+    if (!given.isContainerNode()) {
+      throw options.error("needs an array of values, or a lookup, for [" + path + "]");
     }
+    List<String> values =
+        given.isArray()
+            ? options.texts(path)
+            : TermsLookup.values(options.object(path), context.circumstances());
     Mapped.Leaf field = context.searchable(path);
-    return field == null ? Node.NONE : anyOf(field, limited(options, path));
+    return field == null ? Node.NONE : anyOf(field, limited(options, values));
   }
 
   Node ids(Options options) {
-    return ids(limited(options, "values"));
+    return ids(limited(options, options.texts("values")));
   }
 
   /** No id has half of a surrogate pair, and none may be taken for one that has. */
@@ -95,8 +105,7 @@ final class ValueQueries {
         LuceneLayout.ID, values.stream().filter(id -> !Surrogates.hasHalf(id)).toList());
   }
 
-  private static List<String> limited(Options options, String key) {
-    List<String> values = options.texts(key);
+  private static List<String> limited(Options options, List<String> values) {
     if (values.size() > MAX_TERMS) {
       throw options.error("is limited to " + MAX_TERMS + " values, but has " + values.size());
     }
@@ -227,6 +236,46 @@ final class ValueQueries {
     return fittingAny(
         wildcards(field, value),
         pattern -> context.automata().count(new Node.Wildcard(path, pattern)));
+  }
+
+  Node regexp(String path, Options options) {
+    context.requireLevel(Node.Regexp.LEVEL, "[regexp]");
+    boolean caseless = options.flag("case_insensitive", false);
+    String value = options.text("value");
+    int flags =
+        options.has("flags")
+            ? regexpFlags(options)
+            : options.integer("flags_value", RegExp.ALL, 0, Integer.MAX_VALUE);
+    options.get("max_determinized_states"); // The search's own limit on automata holds.
+    Mapped.Leaf field = context.searchable(path);
+    return field == null
+        ? Node.NONE
+        : fittingAny(
+            Set.of(pattern(field, value)),
+            pattern ->
+                context
+                    .automata()
+                    .count(
+                        new Node.Regexp(
+                            path, pattern, flags & (RegExp.ALL | COMPLEMENT), caseless)));
+  }
+
+  private static int regexpFlags(Options options) {
+    int flags = 0;
+    for (String name : options.text("flags").toUpperCase(Locale.ROOT).split("\\|", -1)) {
+      flags |=
+          switch (name) {
+            case "ALL", "" -> RegExp.ALL;
+            case "NONE" -> RegExp.NONE;
+            case "ANYSTRING" -> RegExp.ANYSTRING;
+            case "COMPLEMENT" -> COMPLEMENT;
+            case "EMPTY" -> RegExp.EMPTY;
+            case "INTERSECTION" -> RegExp.INTERSECTION;
+            case "INTERVAL" -> RegExp.INTERVAL;
+            default -> throw options.unsupported("flags", name);
+          };
+    }
+    return flags;
   }
 
   private Node fittingAny(Set<String> patterns, Function<String, Node> node) {

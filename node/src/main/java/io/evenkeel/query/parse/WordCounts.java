@@ -13,12 +13,13 @@ import java.util.Set;
 import java.util.SortedMap;
 
 /** How many listings have a field, and how many have each of some terms in it. */
-record WordCounts(long listings, Map<String, Long> byTerm) {
+public record WordCounts(long listings, Map<String, Long> byTerm) {
   /**
    * Counts each field's terms in one preliminary search, since the statistics lack new words and
    * blur rare ones. A scroll reads the statistics that its id holds, so that its pages agree.
    */
-  static Map<String, WordCounts> of(ParseContext context, SortedMap<String, Set<String>> terms) {
+  public static Map<String, WordCounts> of(
+      ParseContext context, SortedMap<String, Set<String>> terms) {
     Map<String, WordCounts> counts = new HashMap<>();
     if (context.circumstances().purpose() == Circumstances.Purpose.SCROLL) {
       terms.forEach((field, own) -> counts.put(field, estimated(context.statistics(), field, own)));
@@ -38,7 +39,7 @@ record WordCounts(long listings, Map<String, Long> byTerm) {
     return counts;
   }
 
-  long having(String term) {
+  public long having(String term) {
     return byTerm.getOrDefault(term, 0L);
   }
 

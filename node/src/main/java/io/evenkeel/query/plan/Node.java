@@ -104,6 +104,32 @@ public sealed interface Node {
   /** As {@link Wildcard}, with letters in either case. */
   record Caseless(String field, String pattern) implements Node {}
 
+  /** Any term that fits one of Lucene's regular expressions, with those of its syntax flags. */
+  @Since(Regexp.LEVEL)
+  record Regexp(String field, String pattern, int flags, boolean caseless) implements Node {
+    public static final int LEVEL = 17;
+  }
+
+  /**
+   * Any term that starts with something within a few edits of the text.
+   *
+   * @param inBytes whether a unit is a byte of UTF-8, or else a character
+   * @param shared how many units it has just as the text starts
+   * @param noMore whether the next one differs
+   */
+  @Since(NearPrefix.LEVEL)
+  record NearPrefix(
+      String field,
+      String text,
+      int edits,
+      boolean transpositions,
+      boolean inBytes,
+      int shared,
+      boolean noMore)
+      implements Node {
+    public static final int LEVEL = 17;
+  }
+
   /** Any stored number from {@code min} to {@code max}, both included. */
   record NumberRange(String field, long min, long max) implements Node {}
 
@@ -217,6 +243,10 @@ public sealed interface Node {
   /** Those for which the script is true. */
   @Since(Script.LEVEL)
   record Scripted(Script script) implements Node {}
+
+  /** The query's listings whose scores reach the whole number that a script gives each. */
+  @Since(Script.LEVEL)
+  record AtLeast(Node query, Script required) implements Node {}
 
   /** Those with these ids, each with its own score. */
   record Listed(Map<String, Float> scores) implements Node {}

@@ -159,7 +159,7 @@ public final class Nodes {
               .flatMap(List::stream)
               .anyMatch(Nodes::mayFail);
       case Node.DisMax n -> n.choices().stream().anyMatch(Nodes::mayFail);
-      case Node.Scripted _ -> true;
+      case Node.Scripted _, Node.AtLeast _ -> true;
       case Node.Constant n -> mayFail(n.filter());
       case Node.PastCursor n -> mayFail(n.filter());
       case Node.MinScore n -> mayFail(n.query());

@@ -96,6 +96,7 @@ final class Sought {
       case Node.Prefix n when isWanted(n.field()) -> alone.set(prefix(n.prefix()));
       case Node.Fuzzy n when isWanted(n.field()) -> addAutomaton(n);
       case Node.Wildcard n when isWanted(n.field()) -> addAutomaton(n);
+      case Node.Regexp n when isWanted(n.field()) -> addAutomaton(n);
       case Node.Caseless n when isWanted(n.field()) -> addAutomaton(n);
       case Node.TermRange n when isWanted(n.field()) -> addAutomaton(n);
       default -> {}

@@ -1,13 +1,13 @@
 package io.evenkeel.query.suggest;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.suggest.Suggested.Context;
@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code completion} suggester. A preliminary search lists the first {@linkplain
@@ -41,6 +42,7 @@ final class CompletionSuggester {
 
   private static final int MOST_OPTIONS = 100;
   private static final int MOST_CONTEXTS = 100;
+  private static final int MOST_TIERS = 400;
 
   private final ParseContext search;
   private final FieldType.Completion type;
@@ -48,6 +50,7 @@ final class CompletionSuggester {
   private final List<Context> contexts = new ArrayList<>();
   private final int size;
   private final boolean distinct;
+  private final @Nullable PrefixTiers fuzzy;
   private final Set<String> texts = new HashSet<>();
   private final Map<String, Option> chosen = new LinkedHashMap<>();
 
@@ -63,9 +66,12 @@ final class CompletionSuggester {
     size = options.integer("size", 5, 1, MOST_OPTIONS);
     distinct = options.flag("skip_duplicates", false);
     options.get("shard_size"); // The options are exact.
+    JsonNode given = options.get("fuzzy");
+    fuzzy =
+        given == null || given.equals(BooleanNode.FALSE) ? null : PrefixTiers.parse(search, given);
     Options wanted = options.object("contexts");
     type.contexts()
-        .forEach((name, path) -> wanted.list(name).forEach(given -> addContext(name, path, given)));
+        .forEach((name, path) -> wanted.list(name).forEach(each -> addContext(name, path, each)));
     wanted.finish();
     if (type.contexts().isEmpty()) {
       contexts.add(new Context("", "", Node.ALL, Node.ALL));
@@ -121,13 +127,23 @@ final class CompletionSuggester {
   }
 
   Suggested suggest(String prefix) {
+    List<String> spellings = Suggestion.spellings(type, type.searchAnalyzer(), prefix);
     Node fits =
         Nodes.anyOf(
-            Suggestion.spellings(type, type.searchAnalyzer(), prefix).stream()
-                .map(spelling -> search.startingWith(Suggestion.SPELLING, spelling))
+            spellings.stream()
+                .map(
+                    each ->
+                        fuzzy == null
+                            ? search.startingWith(Suggestion.SPELLING, each)
+                            : fuzzy.all(search, each))
                 .toList());
+    if (fuzzy != null) {
+      splitContexts(spellings.stream().flatMap(each -> fuzzy.of(search, each).stream()).toList());
+    }
     for (boolean more = true; more; ) {
-      more = chooseAmong(Nodes.filtered(fits, Nodes.not(Nodes.termSet(Suggestion.TEXT, texts))));
+      Node unseen = Nodes.not(Nodes.termSet(Suggestion.TEXT, texts));
+      Node inputs = Nodes.filtered(fits, unseen);
+      more = chooseAmong(inputs, fuzzy == null ? inputs : unseen);
     }
 
     Map<String, Listing> listings = new HashMap<>();
@@ -140,8 +156,34 @@ final class CompletionSuggester {
         prefix, paths, fits, contexts, size, distinct, options, listings);
   }
 
-  /** Takes the first of some inputs, one for each listing. Returns whether to look for others. */
-  private boolean chooseAmong(Node inputs) {
+  /** Makes each context one for each tier. As in OpenSearch, a real one adds 1 to the boost. */
+  private void splitContexts(List<PrefixTiers.Tier> tiers) {
+    List<Context> whole = List.copyOf(contexts);
+    if (whole.size() * tiers.size() > MOST_TIERS) {
+      throw ApiException.badRequest(
+          "in a fuzzy completion, the contexts times the length of the prefix are limited to "
+              + MOST_TIERS);
+    }
+    contexts.clear();
+    for (Context each : whole) {
+      for (PrefixTiers.Tier tier : tiers) {
+        contexts.add(
+            new Context(
+                each.name(),
+                each.value(),
+                each.ofHolder(),
+                Nodes.filtered(tier.inputs(), each.ofInput()),
+                tier.boost() + (each.name().isEmpty() ? 0 : 1)));
+      }
+    }
+  }
+
+  /**
+   * Takes the first of some inputs, one for each listing. Returns whether to look for others.
+   *
+   * @param inContexts what a context needs beside its own filter to pick those inputs
+   */
+  private boolean chooseAmong(Node inputs, Node inContexts) {
     var plan =
         new Plan(
             Nodes.nested(paths, inputs, Node.Nested.Mode.NONE),
@@ -150,7 +192,7 @@ final class CompletionSuggester {
             List.of(),
             0,
             false,
-            contexts.stream().map(context -> firstRanks(inputs, context)).toList());
+            contexts.stream().map(context -> firstRanks(inContexts, context)).toList());
     // The reading is also made later, of another answer, so it works on copies.
     Set<String> textsBefore = Set.copyOf(texts);
     int room = size - chosen.size();
@@ -182,16 +224,15 @@ final class CompletionSuggester {
   }
 
   private Collection<List<Option>> byRank(List<AggPartial> results) {
-    var byRank = new TreeMap<String, List<Option>>(SortValue::compareText);
+    var byRank = new TreeMap<Option, List<Option>>(Option.ORDER);
     for (int i = 0; i < results.size(); i++) {
       if (within(results.get(i)) instanceof AggPartial.Terms ranks) {
         for (int bucket = 0; bucket < ranks.keys().size(); bucket++) {
           String rank = ranks.keys().get(bucket);
           for (Hit hit :
               ((AggPartial.TopHits) within(ranks.subs().get(bucket).getFirst())).hits()) {
-            byRank
-                .computeIfAbsent(rank, _ -> new ArrayList<>())
-                .add(new Option(rank, hit.id(), contexts.get(i)));
+            var option = new Option(rank, hit.id(), contexts.get(i));
+            byRank.computeIfAbsent(option, _ -> new ArrayList<>()).add(option);
           }
         }
       }

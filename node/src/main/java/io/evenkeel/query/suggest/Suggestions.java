@@ -35,7 +35,12 @@ public record Suggestions(Map<String, Suggested> byName) {
             case "term" -> {
               ArrayNode entries = StrictJson.MAPPER.createArrayNode();
               new TermSuggester(context, options).suggest(Surrogates.mended(text), entries);
-              yield new Suggested.Terms(entries);
+              yield new Suggested.Terms(type, entries);
+            }
+            case "phrase" -> {
+              ArrayNode entries = StrictJson.MAPPER.createArrayNode();
+              new PhraseSuggester(context, options).suggest(Surrogates.mended(text), entries);
+              yield new Suggested.Terms(type, entries);
             }
             case "completion" ->
                 new CompletionSuggester(context, options).suggest(Surrogates.mended(text));

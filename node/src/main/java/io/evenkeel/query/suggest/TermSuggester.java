@@ -12,13 +12,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 
 /** The {@code term} suggester. */
 final class TermSuggester {
@@ -33,7 +34,8 @@ final class TermSuggester {
     FREQUENCY
   }
 
-  private record Word(String text, ArrayNode options) {}
+  /** {@code isPlain} is false for a shingle, and for a synonym of the word before. */
+  record Word(String text, int start, int end, boolean isPlain) {}
 
   private final ParseContext context;
   private final String field;
@@ -50,13 +52,7 @@ final class TermSuggester {
   TermSuggester(ParseContext context, Options options) {
     this.context = context;
     field = options.text("field");
-    Mapped.Leaf leaf = context.schema().field(field);
-    if (leaf == null || !(leaf.type() instanceof FieldType.Text type)) {
-      throw options.error("needs a text field, but [" + field + "] is none");
-    }
-    String named = options.optionalText("analyzer");
-    analyzer =
-        named == null ? type.searchAnalyzer() : context.schema().analyzers().searchAnalyzer(named);
+    analyzer = analyzer(context, options, textField(context, options));
     mode = options.choice("suggest_mode", Mode.MISSING);
     Comparator<Term> byScore = Comparator.comparingDouble(Term::similarity);
     Comparator<Term> byListings = Comparator.comparingLong(Term::listings);
@@ -83,28 +79,58 @@ final class TermSuggester {
     return given < 1 ? given * (double) context.statistics().docCount(field) : given;
   }
 
-  void suggest(String text, ArrayNode entries) {
+  static FieldType.Text textField(ParseContext context, Options options) {
+    Mapped.Leaf leaf = context.schema().field(options.text("field"));
+    if (leaf == null || !(leaf.type() instanceof FieldType.Text type)) {
+      throw options.error("needs a text field, but [" + options.text("field") + "] is none");
+    }
+    return type;
+  }
+
+  static Analyzer analyzer(ParseContext context, Options options, FieldType.Text type) {
+    String named = options.optionalText("analyzer");
+    return named == null
+        ? type.searchAnalyzer()
+        : context.schema().analyzers().searchAnalyzer(named);
+  }
+
+  static List<Word> words(Analyzer analyzer, String text) {
     List<Word> words = new ArrayList<>();
     try (TokenStream tokens = analyzer.tokenStream("", text)) {
       var term = tokens.addAttribute(CharTermAttribute.class);
       var offsets = tokens.addAttribute(OffsetAttribute.class);
+      var step = tokens.addAttribute(PositionIncrementAttribute.class);
       tokens.reset();
       while (tokens.incrementToken()) {
-        String word = term.toString();
-        ArrayNode options =
-            Suggestions.entry(entries, word, offsets.startOffset(), offsets.endOffset());
-        if (word.codePoints().count() >= shortestWord) {
-          words.add(new Word(word, options));
-        }
+        words.add(
+            new Word(
+                term.toString(),
+                offsets.startOffset(),
+                offsets.endOffset(),
+                step.getPositionIncrement() > 0));
       }
       tokens.end();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    var terms = near.of(words.stream().map(Word::text).toList());
+    return words;
+  }
+
+  /** The options of each word that is long enough. */
+  Map<String, List<Term>> optionsFor(List<String> words) {
+    Map<String, List<Term>> options = new HashMap<>();
+    near.of(words.stream().filter(word -> word.codePoints().count() >= shortestWord).toList())
+        .forEach((word, terms) -> options.put(word, optionsFor(word, terms)));
+    return options;
+  }
+
+  void suggest(String text, ArrayNode entries) {
+    List<Word> words = words(analyzer, text);
+    Map<String, List<Term>> found = optionsFor(words.stream().map(Word::text).toList());
     for (Word word : words) {
-      for (Term option : optionsFor(word.text, Objects.requireNonNull(terms.get(word.text)))) {
-        word.options
+      ArrayNode options = Suggestions.entry(entries, word.text, word.start, word.end);
+      for (Term option : found.getOrDefault(word.text, List.of())) {
+        options
             .addObject()
             .put("text", option.text())
             .put("score", option.similarity())

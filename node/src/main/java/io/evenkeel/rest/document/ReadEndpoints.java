@@ -3,11 +3,13 @@ package io.evenkeel.rest.document;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.query.parse.TermsLookup;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
@@ -22,6 +24,7 @@ import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Platform;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.time.Duration;
@@ -162,6 +165,25 @@ public final class ReadEndpoints {
                 each instanceof ReadResult.Found(Listing listing)
                     ? new ReadResult.Found(listing.cutTo(shown))
                     : each);
+  }
+
+  /** The values that a {@code terms} query looks up, as a get would show them. */
+  public CompletableFuture<List<String>> lookUp(TermsLookup lookup) {
+    return read(lookup.index(), List.of(lookup.id()))
+        .thenApplyAsync(
+            read -> {
+              Listing listing = listing(read.results().getFirst(), lookup.id());
+              byte[] source = listing == null ? null : listing.source();
+              return source == null
+                  ? List.<String>of()
+                  : Budget.run(
+                      Budget.For.LISTING,
+                      () -> {
+                        Budget.current().holdTree(source.length);
+                        return lookup.in(Json.parseObject(source));
+                      });
+            },
+            Platform.threads(Thread::startVirtualThread));
   }
 
   private List<ReadResult> shown(OpenIndex index, List<ReadResult> found) {

@@ -11,6 +11,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.query.RecentSearches;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Traffic;
@@ -28,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -177,7 +179,15 @@ public final class DressRehearsal {
     var log = new SearchLog("", new Traffic("rehearsal"), unheard, coordination, searcher.clock());
     String secret = "/" + UUID.randomUUID() + "/";
     Route route =
-        Route.of("rehearsal", Role.READ, new SearchEndpoints(searcher, log)::search)
+        Route.of(
+                "rehearsal",
+                Role.READ,
+                new SearchEndpoints(
+                        searcher,
+                        log,
+                        new RecentSearches(),
+                        _ -> CompletableFuture.completedFuture(List.of()))
+                    ::search)
             .on("POST", secret + "{index}")
             .body(SearchParser.MAX_BODY_BYTES);
     var script =

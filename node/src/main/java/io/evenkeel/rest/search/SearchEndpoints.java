@@ -10,12 +10,16 @@ import io.evenkeel.query.RecentSearches;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.aggs.AggregationParser;
+import io.evenkeel.query.parse.TermsLookup;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.rest.Limits;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.store.Entry;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -40,16 +44,21 @@ public final class SearchEndpoints {
           "pre_filter_shard_size",
           "stats");
 
+  private static final int MOST_LOOKUPS = 16;
+  private static final int BYTES_PER_VALUE = 64;
+
   private final Searcher searcher;
   private final SearchLog log;
+  private final Function<TermsLookup, CompletableFuture<List<String>>> lookups;
   private final RecentSearches recent;
 
-  public SearchEndpoints(Searcher searcher, SearchLog log) {
-    this(searcher, log, new RecentSearches());
-  }
-
   /** All users' may share {@code recent}: it goes by the schema, and a scoped user has its own. */
-  public SearchEndpoints(Searcher searcher, SearchLog log, RecentSearches recent) {
+  public SearchEndpoints(
+      Searcher searcher,
+      SearchLog log,
+      RecentSearches recent,
+      Function<TermsLookup, CompletableFuture<List<String>>> lookups) {
+    this.lookups = lookups;
     this.recent = recent;
     this.searcher = searcher;
     this.log = log;
@@ -155,6 +164,43 @@ public final class SearchEndpoints {
       MemoryBudget.Claim payer,
       SearchLog.Entry entry,
       Function<SearchParser, SearchRequest> parse) {
+    return run(request, payer, entry, parse, Map.of());
+  }
+
+  /** Reads the values of one lookup, and starts the search again. */
+  private CompletableFuture<SearchResponse> runWith(
+      TermsLookup lookup,
+      RestRequest request,
+      MemoryBudget.Claim payer,
+      SearchLog.Entry entry,
+      Function<SearchParser, SearchRequest> parse,
+      Map<TermsLookup, List<String>> known) {
+    if (known.size() == MOST_LOOKUPS) {
+      throw ApiException.badRequest("a search is limited to " + MOST_LOOKUPS + " [terms] lookups");
+    }
+    return lookups
+        .apply(lookup)
+        .thenComposeAsync(
+            values -> {
+              payer.add(
+                  values.stream().mapToLong(value -> BYTES_PER_VALUE + 2L * value.length()).sum());
+              var more = new HashMap<>(known);
+              more.put(lookup, values);
+              return run(request, payer, entry, parse, more);
+            },
+            request.workers());
+  }
+
+  private CompletableFuture<SearchResponse> run(
+      RestRequest request,
+      MemoryBudget.Claim payer,
+      SearchLog.Entry entry,
+      Function<SearchParser, SearchRequest> given,
+      Map<TermsLookup, List<String>> lookedUp) {
+    Function<SearchParser, SearchRequest> parse =
+        lookedUp.isEmpty()
+            ? given
+            : parser -> given.apply(parser.under(parser.circumstances().withLookedUp(lookedUp)));
     Runnable pause =
         Thread.currentThread().isVirtual() ? SearchEndpoints::giveWay : SlowToParse::raise;
     return Futures.attempt(
@@ -167,13 +213,16 @@ public final class SearchEndpoints {
                         request.home()))
         .exceptionallyCompose(
             failure -> {
-              if (!(Futures.cause(failure) instanceof SlowToParse)) {
+              if (Futures.cause(failure) instanceof TermsLookup.Needed needed
+                  && !lookedUp.containsKey(needed.lookup())) {
+                return runWith(needed.lookup(), request, payer, entry, given, lookedUp);
+              } else if (!(Futures.cause(failure) instanceof SlowToParse)) {
                 entry.failed(failure);
                 return CompletableFuture.failedFuture(failure);
               }
               entry.slowToParse();
               return CompletableFuture.supplyAsync(
-                      () -> run(request, payer, entry, parse), request.workers())
+                      () -> run(request, payer, entry, given, lookedUp), request.workers())
                   .thenCompose(Function.identity());
             });
   }

@@ -253,7 +253,8 @@ public record Searcher(
                 Circumstances.Purpose.SEARCH,
                 coordination.map().featureLevel(),
                 false,
-                null));
+                null,
+                Map.of()));
   }
 
   /** There is nothing to find, but a search that could never work is still refused. */

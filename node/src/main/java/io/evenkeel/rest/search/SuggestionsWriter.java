@@ -9,7 +9,6 @@ import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
-import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.suggest.Suggested;
 import io.evenkeel.query.suggest.Suggestions;
@@ -41,7 +40,7 @@ record SuggestionsWriter(
     for (Map.Entry<String, Suggested> each : suggestions.byName().entrySet()) {
       switch (each.getValue()) {
         case Suggested.Terms terms -> {
-          json.writeFieldName((typedKeys ? "term#" : "") + each.getKey());
+          json.writeFieldName((typedKeys ? terms.type() + "#" : "") + each.getKey());
           json.writeRawValue(Surrogates.escaped(terms.entries().toString()));
         }
         case Suggested.Completions found -> {
@@ -84,7 +83,7 @@ record SuggestionsWriter(
 
   private static List<Offer> first(List<Offer> offers, Suggested.Completions found) {
     record Holder(String id, List<Integer> offsets) {}
-    offers.sort(Comparator.comparing(offer -> offer.option.rank(), SortValue::compareText));
+    offers.sort(Comparator.comparing(Offer::option, Suggested.Option.ORDER));
     Set<Holder> holders = new HashSet<>();
     Set<String> texts = new HashSet<>();
     List<Offer> first = new ArrayList<>();
@@ -147,7 +146,7 @@ record SuggestionsWriter(
     Suggestion suggestion = Suggestion.ofRank(offer.option.rank());
     answer.startHit(json, request, listing);
     json.writeStringField("text", suggestion.text());
-    json.writeNumberField("_score", (float) suggestion.weight());
+    json.writeNumberField("_score", (float) offer.option.score());
     if (offer.nested == null) {
       writeContent(listing);
     } else {

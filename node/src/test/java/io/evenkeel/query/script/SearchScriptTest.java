@@ -151,7 +151,15 @@ class SearchScriptTest {
     Circumstances none = Circumstances.NONE;
     var old =
         new Circumstances(
-            null, none.pipelines(), List.of(), List.of(), none.purpose(), 16, false, null);
+            null,
+            none.pipelines(),
+            List.of(),
+            List.of(),
+            none.purpose(),
+            16,
+            false,
+            null,
+            Map.of());
     var parser = new SearchParser("jobs", SCHEMA, new NoStatistics(), 0).under(old);
 
     assertThatThrownBy(

@@ -107,6 +107,12 @@ class ScopedUsersTest {
       {'sort': [{'tier': {'unmapped_type': 'keyword'}}, 'bid']}
       {'collapse': {'field': 'city', 'inner_hits': {'name': 'i', 'sort': ['bid']}}, 'sort': ['bid']}
       {'collapse': {'field': 'tier'}}
+      {'query': {'regexp': {'notes': 'secret.*'}}}
+      {'query': {'terms': {'city': {'index': '@', 'id': 'b1', 'path': 'city'}}}}
+      {'query': {'terms': {'bid': {'index': '@', 'id': 'a1', 'path': 'pay.secret'}}}}
+      {'query': {'terms_set': {'city': {'terms': ['c1'], 'minimum_should_match_field': 'pay.secret'}}}}
+      {'suggest': {'s': {'prefix': 'nur', 'completion': {'field': 'title.typed', 'fuzzy': {'fuzziness': 2}}}}}
+      {'suggest': {'s': {'text': 'night nursi', 'phrase': {'field': 'title'}}}}
       {'sort': {'_script': {'type': 'string', 'script': 'doc.tier.value'}}}
       {'query': {'script': {'script': '10 / (doc.employer.value.length() - 5) < 0'}}}
       {'query': {'script_score': {'query': {'match_all': {}}, 'script': 'doc.notes.size()'}}}
