@@ -72,6 +72,7 @@ final class Indexer implements AutoCloseable {
   private volatile boolean foldEnded;
   private volatile boolean folding;
   private volatile boolean lacksMemory;
+  private volatile boolean nearlyFull;
   private volatile Analysis.@Nullable Unreadable unreadable;
 
   private @Nullable StoreFollower follower;
@@ -159,6 +160,10 @@ final class Indexer implements AutoCloseable {
     return lacksMemory;
   }
 
+  boolean isNearlyFull() {
+    return nearlyFull;
+  }
+
   boolean isFailing() {
     return failures >= FAILURES_BEFORE_EMPTYING;
   }
@@ -193,6 +198,7 @@ final class Indexer implements AutoCloseable {
     publishIfChanged(current);
     folding = current.index().isFolding();
     lacksMemory = current.index().lacksMemory();
+    nearlyFull = current.index().isNearlyFull();
     unreadable = current.unreadable();
     return backlog.peek() != null ? 0 : rest;
   }

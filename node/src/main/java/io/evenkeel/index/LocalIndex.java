@@ -270,9 +270,13 @@ final class LocalIndex implements AutoCloseable {
     return shelves().anyMatch(Shelf::isBehind);
   }
 
-  /** Whether a fold waits for memory, or soon would. */
+  /** Whether a fold would soon have to wait for memory. */
+  boolean isNearlyFull() {
+    return nearlyFull;
+  }
+
   boolean lacksMemory() {
-    return nearlyFull || shelves().anyMatch(Shelf::lacksMemory);
+    return shelves().anyMatch(Shelf::lacksMemory);
   }
 
   boolean isFolding() {

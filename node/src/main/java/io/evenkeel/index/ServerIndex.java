@@ -151,6 +151,10 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
     return indexer.isFailing();
   }
 
+  boolean isNearlyFull() {
+    return indexer.isNearlyFull();
+  }
+
   boolean lacksMemory() {
     return indexer.lacksMemory();
   }

@@ -167,9 +167,10 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     return new Unsearchable(copies);
   }
 
-  /** Whether an index is closed, or cannot grow, for want of memory. */
+  /** Whether an index is closed, or cannot grow much, for want of memory. */
   public boolean lacksMemory() {
-    return feeds.values().stream().anyMatch(feed -> feed.index.lacksMemory());
+    return feeds.values().stream()
+        .anyMatch(feed -> feed.index.lacksMemory() || feed.index.isNearlyFull());
   }
 
   /** Reads this server's shares of an index as of a map. Their segments must not escape. */

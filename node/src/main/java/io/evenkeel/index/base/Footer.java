@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import com.carrotsearch.hppc.BitMixer;
 import io.evenkeel.schema.analysis.TextLibraries;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,6 +18,16 @@ import java.util.zip.CRC32C;
  */
 record Footer(long plainBytes, boolean isPacked) {
   static final int BYTES = 20;
+
+  private static final long LENGTH_MASK = (1L << 36) - 1;
+
+  /**
+   * The long of a compressed file. Its high bits check the length, so that a damaged one does not
+   * pass for a base that is too large to open.
+   */
+  static long sealed(long plainBytes) {
+    return Long.MIN_VALUE | (BitMixer.mix64(plainBytes) & ~LENGTH_MASK) | plainBytes;
+  }
 
   /** The footer that ends the bytes of a checksum, to which it adds its own. */
   static ByteBuffer of(long first, CRC32C checksum) {
@@ -49,11 +60,11 @@ record Footer(long plainBytes, boolean isPacked) {
       if (first >= 0) {
         return new Footer(bytes, false);
       }
-      // A damaged length must not pass for a base that is too large to open.
-      if (!Packing.hasLength(channel, -first)) {
+      long plainBytes = first & LENGTH_MASK;
+      if (first != sealed(plainBytes) || plainBytes < BYTES) {
         throw unusable(path);
       }
-      return new Footer(-first, true);
+      return new Footer(plainBytes, true);
     }
   }
 

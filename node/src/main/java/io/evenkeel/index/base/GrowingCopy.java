@@ -12,6 +12,9 @@ final class GrowingCopy implements AutoCloseable {
   /** Addresses cost nothing, and no base comes near this. */
   private static final long MOST_BYTES = 16L << 30;
 
+  /** It asks for room this often, since that reads several files. The reserve is far larger. */
+  private static final long ASKING_BYTES = 4L * Packing.BLOCK_BYTES;
+
   private final CopyRoom room;
   private final long expectedBytes;
   private MemorySegment spare;
@@ -30,7 +33,7 @@ final class GrowingCopy implements AutoCloseable {
    */
   boolean add(ByteBuffer block) throws IOException {
     long length = block.limit();
-    if (!room.has(Math.max(expectedBytes, bytes + length), bytes)) {
+    if (bytes % ASKING_BYTES == 0 && !room.has(Math.max(expectedBytes, bytes + length), bytes)) {
       return false;
     }
     MemorySegment part = spare.asSlice(bytes, length);

@@ -20,8 +20,8 @@ import java.util.zip.CRC32C;
 
 /**
  * The compressed form of a {@link BaseFile}. Each <em>block</em> of the plain form is a length and
- * a zstd frame. A {@link Footer} follows, which has the plain length, negated, and the checksum of
- * the compressed bytes.
+ * a zstd frame. A {@link Footer} follows, which has the plain length, and the checksum of the
+ * compressed bytes.
  */
 final class Packing {
   /** One huge page. Only the last block is shorter. */
@@ -65,7 +65,7 @@ final class Packing {
     }
 
     void finish() throws IOException {
-      write(channel, Footer.of(-plainBytes, checksum));
+      write(channel, Footer.of(Footer.sealed(plainBytes), checksum));
     }
 
     @Override
@@ -115,7 +115,7 @@ final class Packing {
         }
       }
       if (footer.isPacked()
-          && !Footer.of(-footer.plainBytes(), checksum)
+          && !Footer.of(Footer.sealed(footer.plainBytes()), checksum)
               .equals(fill(channel, packed, Footer.BYTES, path))) {
         throw Footer.unusable(path);
       }
@@ -123,20 +123,6 @@ final class Packing {
     } catch (ZstdException _) {
       throw Footer.unusable(path);
     }
-  }
-
-  /** Whether a compressed file has as many blocks as that plain length takes. */
-  static boolean hasLength(FileChannel channel, long plainBytes) throws IOException {
-    ByteBuffer length = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.nativeOrder());
-    long end = channel.size() - Footer.BYTES;
-    long at = 0;
-    long blocks = 0;
-    for (; at < end && channel.read(length.clear(), at) == Integer.BYTES; blocks++) {
-      at += Integer.BYTES + Integer.toUnsignedLong(length.getInt(0));
-    }
-    return at == end
-        && plainBytes >= Footer.BYTES
-        && blocks == Math.ceilDiv(plainBytes, BLOCK_BYTES);
   }
 
   private static ByteBuffer fill(FileChannel channel, ByteBuffer buffer, int bytes, Path path)

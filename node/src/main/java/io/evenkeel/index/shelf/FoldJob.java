@@ -38,13 +38,14 @@ final class FoldJob {
   static final long LEAST_HEAP_BYTES = 16 << 20;
 
   /**
-   * The folds of all indexes together may need as much as the largest and two small ones, and as
+   * The folds of all indexes together may need as much as the largest and a few small ones, and as
    * much again for each further GiB of the heap.
    */
   private static final Semaphore HEAP_BYTES =
       new Semaphore(
           (int)
-              ((FoldPolicy.MOST_HEAP_BYTES + 2 * LEAST_HEAP_BYTES)
+              ((FoldPolicy.MOST_HEAP_BYTES
+                      + Math.max(2 * LEAST_HEAP_BYTES, FoldPolicy.MOST_HEAP_BYTES / 3))
                   * Math.min(8, 1 + (Runtime.getRuntime().maxMemory() >> 30))));
 
   /** A fold of up to this many listings may run beside a large one. */
