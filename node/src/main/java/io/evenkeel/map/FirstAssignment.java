@@ -46,6 +46,9 @@ public final class FirstAssignment {
     for (int leaver : drawn) {
       var next = new ArrayList<>(members);
       next.remove(Integer.valueOf(leaver));
+      if (chooser.groupsOf(leaver) < chooser.fewestBeside(next) + 2) {
+        continue;
+      }
       int joiner = requireNonNull(chooser.choose(next, _ -> true)).id();
       next.add(joiner);
       if (chooser.groupsOf(joiner) <= chooser.groupsOf(leaver) - 2) {

@@ -2,7 +2,6 @@ package io.evenkeel.map;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,29 +74,36 @@ public final class MemberChooser {
             .mapToObj(map::server)
             .filter(server -> server.state() == ServerInfo.State.UP)
             .toList();
-    Comparator<ServerInfo> order =
-        Comparator.<ServerInfo>comparingInt(server -> groupCounts[server.id()])
-            .thenComparingInt(server -> -trios.fit(server.id(), staying));
     ServerInfo best = null;
+    int bestFit = 0;
     int start = random.nextInt(Math.max(1, candidates.size()));
     int fewest = fewestOutsideZonesOf(inNewZone ? partners : List.of());
     for (int i = -near.size(); i < candidates.size(); i++) {
       ServerInfo candidate =
           i < 0 ? near.get(i + near.size()) : candidates.get((start + i) % candidates.size());
-      if ((best == null || order.compare(candidate, best) < 0)
+      int more = best == null ? -1 : groupCounts[candidate.id()] - groupCounts[best.id()];
+      // Only a neighbour can fit better than a stranger does.
+      if ((more < 0 || (more == 0 && (i < 0 || bestFit < 0)))
           && fits(candidate, partners, inNewZone)
           && allowed.test(candidate.id())) {
-        best = candidate;
+        int fit = trios.fit(candidate.id(), staying);
+        if (more < 0 || fit > bestFit) {
+          best = candidate;
+          bestFit = fit;
+        }
       }
       // Reading on would hold up a large layout for longer than a coordinator's lead lasts.
-      if (i >= 0
-          && best != null
-          && groupCounts[best.id()] == fewest
-          && trios.fit(best.id(), staying) >= 0) {
+      if (i >= 0 && best != null && groupCounts[best.id()] == fewest && bestFit >= 0) {
         break;
       }
     }
     return best;
+  }
+
+  /** The fewest groups that a server has which might be chosen to stand beside these. */
+  int fewestBeside(List<Integer> staying) {
+    int fewest = fewestOutsideZonesOf(staying.stream().map(map::server).toList());
+    return fewest < Integer.MAX_VALUE ? fewest : fewestOutsideZonesOf(List.of());
   }
 
   private int fewestOutsideZonesOf(List<ServerInfo> servers) {
