@@ -33,6 +33,7 @@ final class DictionaryTrainer implements Compressor.Listener {
   private static final int GROWTH_BETWEEN_CHOICES = 16;
   private static final int HELD_OUT_ONE_IN = 8;
   private static final int MOST_COMPARED = 8;
+  private static final double GOOD_RATIO = 0.8;
   private static final double WORTHWHILE_RATIO = 0.95;
 
   /** The JSON that an index has had compressed in this run, and at how much it next chooses. */
@@ -63,7 +64,7 @@ final class DictionaryTrainer implements Compressor.Listener {
   private void run(long indexId, Growth growth) {
     boolean sampled = false;
     try {
-      sampled = !store.space().isFull() && choose(indexId);
+      sampled = !store.space().isFull() && choose(indexId, growth.dueBytes > SAMPLE_BYTES);
     } catch (StoreException e) {
       LOG.debug("No dictionary is chosen for index {}", indexId, e);
     } finally {
@@ -75,8 +76,12 @@ final class DictionaryTrainer implements Compressor.Listener {
     }
   }
 
-  /** Says whether there was enough to go by. It blocks. */
-  boolean choose(long indexId) {
+  /**
+   * Says whether there was enough to go by. It blocks.
+   *
+   * @param grown false for an index's first choice in this run, when any good dictionary will do
+   */
+  boolean choose(long indexId, boolean grown) {
     var training = new ArrayList<byte[]>();
     var heldOut = new ArrayList<byte[]>();
     for (byte[] json : sample(indexId)) {
@@ -94,9 +99,12 @@ final class DictionaryTrainer implements Compressor.Listener {
             .distinct()
             .min(Comparator.comparingLong(each -> bytesOf(heldOut, each)))
             .orElseThrow();
+    compressor.choose(indexId, best);
+    if (!grown && bytesOf(heldOut, best) < GOOD_RATIO * bytesOf(heldOut, ZstdDictionary.NONE)) {
+      return true;
+    }
     int number = lastNumber.updateAndGet(last -> Math.max(last, known.getFirst().number()) + 1);
     ZstdDictionary fresh = ZstdDictionary.trained(number, training);
-    compressor.choose(indexId, best);
     if (bytesOf(heldOut, fresh) < WORTHWHILE_RATIO * bytesOf(heldOut, best)) {
       store
           .disk()

@@ -80,7 +80,7 @@ class CompressionTest {
   }
 
   private static void train(RecordStore store) {
-    assertThat(store.trainer.choose(INDEX)).isTrue();
+    assertThat(store.trainer.choose(INDEX, true)).isTrue();
     store.sync().join();
   }
 

@@ -1,4 +1,5 @@
 package io.evenkeel.placement.bank;
+import java.util.IdentityHashMap;
 
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.procedures.LongIntProcedure;
@@ -10,14 +11,34 @@ final class HeldRoom {
   private int[] bySlot = {0};
   private LongIntHashMap unlisted = new LongIntHashMap();
 
+  /** No unlisted word has more held. It falls only when they are all read. */
+  private int mostUnlisted;
+
+  /** The slots of the words of claims that are held, which spares their ends the search. */
+  private final IdentityHashMap<long[], int[]> slotsOfHeld = new IdentityHashMap<>();
+
+  /** No less than {@link #get}, and quicker. */
+  int atMost(int slot) {
+    return slot < 0 ? mostUnlisted : bySlot[slot];
+  }
+
   /** The slot is the word's, or -1. */
   int get(long word, int slot) {
     return slot < 0 ? unlisted.get(word) : bySlot[slot];
   }
 
   void add(long[] words, int amount) {
-    for (long word : words) {
-      add(word, amount);
+    int[] known = slotsOfHeld.remove(words);
+    add(words, known != null ? known : list.slotsOf(words), amount);
+  }
+
+  /** The same array must be given to take the amount off again. */
+  void add(long[] words, int[] slots, int amount) {
+    if (amount > 0) {
+      slotsOfHeld.put(words, slots);
+    }
+    for (int i = 0; i < words.length; i++) {
+      add(words[i], slots[i], amount);
     }
   }
 
@@ -25,11 +46,20 @@ final class HeldRoom {
     add(word, list.slotOf(word), amount);
   }
 
-  void add(long word, int slot, int amount) {
+  private void add(long word, int slot, int amount) {
     if (slot >= 0) {
       bySlot[slot] += amount;
-    } else if (unlisted.addTo(word, amount) == 0) {
-      unlisted.remove(word);
+    } else {
+      int index = unlisted.indexOf(word);
+      int held = amount + (unlisted.indexExists(index) ? unlisted.indexGet(index) : 0);
+      mostUnlisted = Math.max(mostUnlisted, held);
+      if (!unlisted.indexExists(index)) {
+        unlisted.indexInsert(index, word, held);
+      } else if (held == 0) {
+        unlisted.indexRemove(index);
+      } else {
+        unlisted.indexReplace(index, held);
+      }
     }
   }
 
@@ -39,8 +69,14 @@ final class HeldRoom {
   }
 
   void forEachUnlisted(LongIntProcedure action) {
+    mostUnlisted = 0;
     if (!unlisted.isEmpty()) {
-      unlisted.forEach(action);
+      LongIntProcedure noting =
+          (word, held) -> {
+            mostUnlisted = Math.max(mostUnlisted, held);
+            action.apply(word, held);
+          };
+      unlisted.forEach(noting);
     }
   }
 
@@ -49,6 +85,7 @@ final class HeldRoom {
     int[] before = bySlot;
     LongIntHashMap others = unlisted;
     list = next;
+    slotsOfHeld.clear();
     bySlot = new int[next.size()];
     unlisted = new LongIntHashMap(others.size());
     for (int slot = 0; slot < before.length; slot++) {

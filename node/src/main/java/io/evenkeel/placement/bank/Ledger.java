@@ -136,8 +136,9 @@ public final class Ledger {
     if (Needs.isCredit(need)) {
       return slot < 0 || taken <= credit[slot];
     }
-    int most = (slot < 0 ? unlistedCap(need) : caps[slot]) - heldGains.get(need, slot) - taken;
-    return counts.atMost(list, need, slot) <= most || counts.count(need) <= most;
+    int most = (slot < 0 ? unlistedCap(need) : caps[slot]) - taken;
+    return counts.atMost(list, need, slot) + heldGains.atMost(slot) <= most
+        || counts.count(need) + heldGains.get(need, slot) <= most;
   }
 
   /**
@@ -146,11 +147,7 @@ public final class Ledger {
    * refusal.
    */
   public int claimIfRoomFor(long[] words, int listings) {
-    int[] slots = new int[words.length];
-    for (int i = 0; i < words.length; i++) {
-      slots[i] = list.slotOf(words[i]);
-    }
-
+    int[] slots = list.slotsOf(words);
     int room =
         hasTerms && (closed.isEmpty() || Arrays.stream(words).noneMatch(closed::contains))
             ? listings
@@ -162,9 +159,7 @@ public final class Ledger {
     }
     if (room == listings) {
       changes++;
-      for (int i = 0; i < words.length; i++) {
-        heldGains.add(words[i], slots[i], 1);
-      }
+      heldGains.add(words, slots, 1);
     }
     return room;
   }
@@ -198,6 +193,7 @@ public final class Ledger {
   public void landed(Claim claim, int group, long generation) {
     if (hasPassed(group, generation)) {
       cancel(claim);
+      loans.hadClaimed(claim);
     } else {
       passing.add(new Passing(group, generation, claim, Claim.NOTHING));
     }

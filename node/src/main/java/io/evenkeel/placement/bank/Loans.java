@@ -133,6 +133,18 @@ public final class Loans {
     }
   }
 
+  /** A write that was granted just what it changed has used none of the room that is lent. */
+  void hadClaimed(Claim granted) {
+    for (var each = unchecked.iterator(); each.hasNext(); ) {
+      Claim counted = each.next();
+      if (Arrays.equals(counted.gained(), granted.gained())
+          && Arrays.equals(counted.lost(), granted.lost())) {
+        each.remove();
+        return;
+      }
+    }
+  }
+
   /** Looks whether the allowances that the latest writes may have used can be used again. */
   public void check() {
     due |=

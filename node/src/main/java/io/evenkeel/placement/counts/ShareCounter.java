@@ -408,9 +408,7 @@ public final class ShareCounter {
     }
     long[] gained = Arrays.copyOf(found, size);
     var difference = new Claim(gained, after == null ? had : lost.toArray());
-    for (long word : difference.lost()) {
-      counts.remove(group, word);
-    }
+    counts.remove(group, difference.lost());
     counts.add(group, gained, i -> words.spelling(gainedAt[i]));
     if ((before == null || after == null) && edition.searched()) {
       int step = before == null ? 1 : -1;

@@ -103,11 +103,8 @@ public final class WordCounts implements Ledger.Counts {
    */
   private void changeAll(
       GroupCounts group, long[] words, int amount, @Nullable IntFunction<byte[]> nameAt) {
-    int[] slots = new int[words.length];
+    int[] slots = listed.slotsOf(words);
     int[] numbers = new int[words.length];
-    for (int i = 0; i < words.length; i++) {
-      slots[i] = listed.slotOf(words[i]);
-    }
     int read = 0;
     for (int i = 0; i < words.length; i++) {
       read += rows.prefetch(words[i] & (slots[i] >> 31)); // Listed words all read the cell of 0.

@@ -61,6 +61,15 @@ public final class SteeredWords {
     return slots.getOrDefault(word, -1);
   }
 
+  /** The same for each word. */
+  public int[] slotsOf(long[] words) {
+    int[] found = new int[words.length];
+    for (int i = 0; i < words.length; i++) {
+      found[i] = slotOf(words[i]);
+    }
+    return found;
+  }
+
   /** For each slot here, the word's slot in the other list, or -1. */
   public int[] slotsIn(SteeredWords other) {
     int[] found = new int[hashes.length];
