@@ -168,7 +168,8 @@ public final class Bank {
             leavesOut,
             listsAll,
             unlistedCaps(),
-            pressure.tripMillis());
+            pressure.tripMillis(),
+ Beat.leastGapAmong(open.servers().length));
     if (lapse != null && summary.late() == 0 && isSound()) {
       lapse = null;
     }

@@ -6,12 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a task once a period, and sooner when it is asked to. Confined to its loop. */
 public final class Beat {
-  /** The gap between a node's messages while writes wait for them. */
+  /** The gap between a node's messages while writes wait for them, in a large cluster. */
   static final long QUICK = Duration.ofMillis(20).toNanos();
 
   /** The gap while nothing is short. Those messages also show that the link works. */
   static final long SLOW = Duration.ofSeconds(1).toNanos();
 
+  private static final long NANOS_PER_SERVER = 400_000;
   private static final int REST_PER_RUN = 20;
 
   private final Loop loop;
@@ -77,7 +78,12 @@ public final class Beat {
    * The quick gap for a node that has so many words, of which so many changed last time. So the
    * bank takes a bounded part of a core and of the network.
    */
-  static long quickFor(int words, int changed) {
-    return QUICK + QUICK * (words / 32 + Math.min(changed, 16_000)) / 1_000;
+  static long quickFor(Outlook outlook, int words, int changed) {
+    return outlook.gapFrom(outlook.leastGapNanos() + QUICK * (words / 32 + Math.min(changed, 16_000)) / 1_000);
+  }
+
+  /** A small index grows by a few percent a trip, and a root that has few to hear can be quicker. */
+  static long leastGapAmong(int servers) {
+    return Math.clamp(servers * NANOS_PER_SERVER, QUICK / 4, QUICK);
   }
 }

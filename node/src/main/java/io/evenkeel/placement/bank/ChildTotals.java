@@ -132,7 +132,7 @@ final class ChildTotals {
 
   /** The gap until the next total, while writes wait for it. */
   long quickGap() {
-    return outlook.gapFrom(Beat.quickFor(book.size(), totalled / 2));
+    return Beat.quickFor(outlook, book.size(), totalled / 2);
   }
 
   News takeNews() {

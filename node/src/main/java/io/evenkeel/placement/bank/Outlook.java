@@ -1,4 +1,6 @@
 package io.evenkeel.placement.bank;
+import java.util.Objects;
+import io.evenkeel.wire.Since;
 
 import java.time.Duration;
 
@@ -14,6 +16,7 @@ import java.time.Duration;
  *     servers have restarted
  * @param unlistedCaps by word space, the cap of the words that are not listed
  * @param tripMillis how long new caps take to be acknowledged, or 0 while no claim is refused
+ * @param leastGapNanos between a node's messages
  */
 public record Outlook(
     int version,
@@ -22,8 +25,13 @@ public record Outlook(
     boolean leavesOut,
     boolean listsAll,
     int[] unlistedCaps,
-    int tripMillis) {
-  static final Outlook NONE = new Outlook(0, 0, true, false, false, new int[0], 0);
+    int tripMillis,
+    @Since(17) Long leastGapNanos) {
+  static final Outlook NONE = new Outlook(0, 0, true, false, false, new int[0], 0, Beat.QUICK);
+
+  public Outlook {
+    leastGapNanos = Objects.requireNonNullElse(leastGapNanos, Beat.QUICK);
+  }
 
   /**
    * That gap between a node's messages, or a small part of a trip. More of them would hardly

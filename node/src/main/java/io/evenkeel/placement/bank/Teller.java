@@ -176,6 +176,11 @@ public final class Teller {
     return funded;
   }
 
+  /** What it takes a counted write to raise the caps, at best. Any thread may ask. */
+  public Duration leastTrip() {
+    return Duration.ofNanos(outlook.leastGapNanos());
+  }
+
   /** Sends the root a statement without delay. */
   public void hurry() {
     loop.requireInLoop();
@@ -184,7 +189,7 @@ public final class Teller {
   }
 
   private void reportSoon() {
-    long quick = outlook.gapFrom(Beat.quickFor(ledger.list.size(), reported));
+    long quick = Beat.quickFor(outlook, ledger.list.size(), reported);
     statements.sparinglyAfter(place == null ? quick : place.link.gapFrom(quick));
   }
 

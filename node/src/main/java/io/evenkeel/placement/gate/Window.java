@@ -28,9 +28,6 @@ public final class Window {
   /** The whole window, in the units of a listing's weight. */
   private static final int WHOLE = 1 << 20;
 
-  /** What it takes a committed write to raise the caps, at best. */
-  private static final long LEAST_BANKING_NANOS = Duration.ofMillis(20).toNanos();
-
   /** A group that is slow to commit holds up the others for no longer. */
   private static final Duration LONGEST = Duration.ofMillis(500);
 
@@ -47,6 +44,7 @@ public final class Window {
   }
 
   private final Loop loop;
+  private final Supplier<Duration> leastTrip;
   private final Supplier<Duration> trip;
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparing(Waiter::rank));
@@ -58,8 +56,9 @@ public final class Window {
 
   private boolean waking;
 
-  /** {@code trip} gives the time that new caps take. */
-  public Window(Loop loop, Supplier<Duration> trip) {
+  /** Takes the time that new caps take at best, and the time that they take while some wait. */
+  public Window(Loop loop, Supplier<Duration> leastTrip, Supplier<Duration> trip) {
+    this.leastTrip = leastTrip;
     this.trip = trip;
     this.loop = loop;
   }
@@ -127,7 +126,7 @@ public final class Window {
       land(flight);
     } else {
       // Refusals show that the caps trail.
-      long banking = LEAST_BANKING_NANOS + (long) (2 * refused * refused * trip.get().toNanos());
+      long banking = leastTrip.get().toNanos() + (long) (2 * refused * refused * trip.get().toNanos());
       loop.schedule(Duration.ofNanos(banking), () -> land(flight));
     }
   }
