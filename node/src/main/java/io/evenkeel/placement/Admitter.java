@@ -17,7 +17,6 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Owner;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -184,8 +183,7 @@ final class Admitter implements Placer {
     if (before == null || before.deleted()) {
       return WordChange.adding(op.words());
     }
-    if (before.mappingVersion() == op.mappingVersion()
-        && Arrays.equals(before.source(), op.source())) {
+    if (before.mappingVersion() == op.mappingVersion() && before.hasSource(op.source())) {
       return WordChange.editing(NO_WORDS, NO_WORDS);
     }
     long[] replaced = known.wordsOf(before);

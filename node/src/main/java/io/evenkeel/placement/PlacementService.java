@@ -194,7 +194,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             counter.ledger(),
             shortages,
             waits,
-            index -> windows.computeIfAbsent(index, _ -> new Window(planning, teller::leastTrip, teller::trip)));
+            index ->
+                windows.computeIfAbsent(
+                    index, _ -> new Window(planning, teller::leastTrip, teller::trip)));
     var passes =
         new Passes(
             planning,

@@ -92,7 +92,7 @@ public final class Versions {
     long next = stored == null ? 1 : stored.version() + 1;
     if (op.condition() instanceof Condition.Exported(long version)) {
       // A restore that is run again, or a batch that is sent again, raises no version.
-      boolean same = stored != null && Arrays.equals(op.source(), stored.source());
+      boolean same = stored != null && stored.hasSource(op.source());
       return Math.max(version, same ? next - 1 : next);
     }
     return next;

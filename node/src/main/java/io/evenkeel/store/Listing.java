@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.evenkeel.wire.Since;
 import io.evenkeel.wire.Tag;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,16 @@ public record Listing(
     return json == null ? null : json.bytes();
   }
 
+  /** It decompresses nothing, and is 0 for a tombstone. */
+  public int sourceLength() {
+    return json == null ? 0 : json.length();
+  }
+
+  /** It decompresses nothing unless the lengths are equal. */
+  public boolean hasSource(byte @Nullable [] other) {
+    return sourceLength() == (other == null ? 0 : other.length) && Arrays.equals(source(), other);
+  }
+
   public ListingId fullId() {
     return new ListingId(indexId, id);
   }
@@ -114,7 +125,7 @@ public record Listing(
 
   /** Roughly its encoded size. */
   public long bytes() {
-    return 72L + id.length() + (json == null ? 0 : json.length());
+    return 72L + id.length() + sourceLength();
   }
 
   /** Roughly the size of its row. */

@@ -27,7 +27,11 @@ public final class Admitters {
             new Shortages(tools.loop()),
             waits,
             index ->
-                windows.computeIfAbsent(index, _ -> new Window(tools.loop(), () -> Duration.ofMillis(20), () -> Duration.ZERO)));
+                windows.computeIfAbsent(
+                    index,
+                    _ ->
+                        new Window(
+                            tools.loop(), () -> Duration.ofMillis(20), () -> Duration.ZERO)));
     return new Admitter(
         tools.loop(),
         maps,

@@ -38,6 +38,8 @@ class CompressionTest {
 
   private final Map<String, String> written = new HashMap<>();
 
+  private int fills;
+
   @TempDir Path parent;
 
   private RecordStore open(String name) {
@@ -52,22 +54,24 @@ class CompressionTest {
   }
 
   /** Listings share their sentences, which a dictionary can learn. The rest makes each a blob. */
-  private static Listing listing(int number) {
+  private Listing listing(int number) {
+    long seqNo = (long) fills * LISTINGS + number;
     String text =
         new Random(number)
             .ints(30, 0, 200)
             .mapToObj(sentence -> new Random(sentence).longs(3).boxed().toList().toString())
             .collect(Collectors.joining());
-    String own = new Random(~number).longs(32).boxed().toList().toString();
+    String own = new Random(~seqNo).longs(32).boxed().toList().toString();
     byte[] json = ("{\"text\":\"" + text + own + "\"}").getBytes(UTF_8);
     String id = "id-" + number;
-    return new Listing(INDEX, Hashes.of(id), id, json, 1, false, number, 1, 1, Owner.of(0));
+    return new Listing(INDEX, Hashes.of(id), id, json, 1, false, seqNo, 1, 1, Owner.of(0));
   }
 
-  /** Writes every listing, and returns the size of their rows. */
+  /** Writes every listing with new text of its own, and returns the size of their rows. */
   private long fill(RecordStore store) {
     var steps = new ArrayList<>(RecordStore.begin(0, STATE));
     long bytes = 0;
+    fills++;
     for (int i = 0; i < LISTINGS; i++) {
       Listing listing = listing(i);
       byte[] row = store.compressor.encode(listing);

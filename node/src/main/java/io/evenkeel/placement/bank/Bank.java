@@ -169,7 +169,7 @@ public final class Bank {
             listsAll,
             unlistedCaps(),
             pressure.tripMillis(),
- Beat.leastGapAmong(open.servers().length));
+            Beat.leastGapAmong(open.servers().length));
     if (lapse != null && summary.late() == 0 && isSound()) {
       lapse = null;
     }

@@ -79,10 +79,13 @@ public final class Beat {
    * bank takes a bounded part of a core and of the network.
    */
   static long quickFor(Outlook outlook, int words, int changed) {
-    return outlook.gapFrom(outlook.leastGapNanos() + QUICK * (words / 32 + Math.min(changed, 16_000)) / 1_000);
+    return outlook.gapFrom(
+        outlook.leastGapNanos() + QUICK * (words / 32 + Math.min(changed, 16_000)) / 1_000);
   }
 
-  /** A small index grows by a few percent a trip, and a root that has few to hear can be quicker. */
+  /**
+   * A small index grows by a few percent a trip, and a root that has few to hear can be quicker.
+   */
   static long leastGapAmong(int servers) {
     return Math.clamp(servers * NANOS_PER_SERVER, QUICK / 4, QUICK);
   }

@@ -1,9 +1,9 @@
 package io.evenkeel.placement.bank;
-import java.util.IdentityHashMap;
 
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.procedures.LongIntProcedure;
 import io.evenkeel.placement.steering.SteeredWords;
+import java.util.IdentityHashMap;
 
 /** How much room is held for each word. The listed ones have an array, which statements read. */
 final class HeldRoom {

@@ -1,8 +1,8 @@
 package io.evenkeel.placement.bank;
-import java.util.Objects;
-import io.evenkeel.wire.Since;
 
+import io.evenkeel.wire.Since;
 import java.time.Duration;
+import java.util.Objects;
 
 /**
  * What the root says to all, besides the terms of each word.

@@ -126,7 +126,8 @@ public final class Window {
       land(flight);
     } else {
       // Refusals show that the caps trail.
-      long banking = leastTrip.get().toNanos() + (long) (2 * refused * refused * trip.get().toNanos());
+      long banking =
+          leastTrip.get().toNanos() + (long) (2 * refused * refused * trip.get().toNanos());
       loop.schedule(Duration.ofNanos(banking), () -> land(flight));
     }
   }

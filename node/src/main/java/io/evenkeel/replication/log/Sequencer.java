@@ -229,8 +229,7 @@ final class Sequencer {
       owner = rewritten.listing().owner();
       first = rewritten.first();
     } else {
-      byte[] replaced = before == null ? null : before.source();
-      replacedBytes += replaced == null ? 0 : replaced.length;
+      replacedBytes += before == null ? 0 : before.sourceLength();
       Run run = runFrom(op, hash, before, following);
       Fold fold = foldBefore(op, run, before);
       owner = owner(run, hash, before, fold == null ? 0 : fold.edits());
@@ -382,7 +381,7 @@ final class Sequencer {
       if (!decided.contains(op.id()) && isOvertaken(new ListingId(op.indexId(), op.id()))) {
         break;
       }
-      bytes += before == null || before.source() == null ? 0 : before.source().length;
+      bytes += before == null ? 0 : before.sourceLength();
       bytes += Rerun.cost(op);
       op = Rerun.on(before, op);
       if (Versions.allow(op, before)

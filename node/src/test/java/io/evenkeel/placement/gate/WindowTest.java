@@ -15,7 +15,10 @@ class WindowTest {
   void refusalsSlowALoadToThePaceOfTheCaps(int tripMillis, boolean refused, boolean goesOnSoon) {
     var world = new SimWorld(1);
     var window =
-        new Window(world.boot(new Address("leader", 1)), () -> Duration.ofMillis(20), () -> Duration.ofMillis(tripMillis));
+        new Window(
+            world.boot(new Address("leader", 1)),
+            () -> Duration.ofMillis(20),
+            () -> Duration.ofMillis(tripMillis));
     int weight = Window.weightAmong(2_000);
     while (!window.isFull()) {
       window.take(weight);
