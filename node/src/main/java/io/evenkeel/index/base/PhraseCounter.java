@@ -19,6 +19,9 @@ final class PhraseCounter implements PhraseIndex.Counter {
   static final int TOUCHED_AHEAD = Slots.WORDS;
   private static final int BYTES_NEAR_HINT = 40;
 
+  /** Where a text must be read on, the processor fetches the rest by itself. */
+  private static final int BYTES_AHEAD = 192;
+
   private final BaseTerms field;
   private final @Nullable IntPredicate next;
   private final BasePostings anchor;
@@ -116,7 +119,7 @@ final class PhraseCounter implements PhraseIndex.Counter {
       long end = field.unitsOf(slots[i] + 1);
       long hinted = hinted(field.unitsOf(slots[i]), end, details[i]);
       anchor.buffer.lines.add(
-          hinted, Detail.mostTimes(details[i]) > 1 ? end : hinted + BYTES_NEAR_HINT);
+          hinted, Detail.mostTimes(details[i]) > 1 ? Math.min(end, hinted + BYTES_AHEAD) : hinted + BYTES_NEAR_HINT);
     }
     anchor.buffer.lines.fetch();
   }

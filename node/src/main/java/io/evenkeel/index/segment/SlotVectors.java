@@ -37,7 +37,36 @@ final class SlotVectors {
   /** Only the widest vectors are compressed by one instruction. */
   static final boolean COMPRESSES = INTS.length() == 16;
 
+  /** Whether a vector has an int for each bit of a byte. */
+  static final boolean LISTS_BYTES = INTS.length() == Byte.SIZE;
+
+  /** For each byte, the places of its bits, in a row of eight. */
+  private static final int[] PLACES = new int[256 * Byte.SIZE];
+
+  static {
+    for (int bits = 0; bits < 256; bits++) {
+      for (int left = bits, at = bits * Byte.SIZE; left != 0; left &= left - 1) {
+        PLACES[at++] = Integer.numberOfTrailingZeros(left);
+      }
+    }
+  }
+
   private SlotVectors() {}
+
+  /** As {@link #list}, in the same time for any word and with no branch. See {@link #LISTS_BYTES}. */
+  static int listByBytes(long[] words, int first, long wanted, int[] out, int from) {
+    int end = from;
+    for (long rest = wanted; rest != 0; rest &= rest - 1) {
+      int word = first + Slots.lowest(rest);
+      long slots = words[word];
+      for (int at = 0; at < Long.SIZE; at += Byte.SIZE) {
+        int bits = (int) (slots >>> at) & 0xFF;
+        IntVector.fromArray(INTS, PLACES, Byte.SIZE * bits).add((word << 6) + at).intoArray(out, end);
+        end += Integer.bitCount(bits);
+      }
+    }
+    return end;
+  }
 
   /** As {@link Slots#list}, for the words from {@code first} that have a bit in {@code wanted}. */
   static int list(long[] words, int first, long wanted, int[] out, int from) {

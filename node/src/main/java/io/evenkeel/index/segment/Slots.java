@@ -20,6 +20,9 @@ public final class Slots {
   /** How many entries past its result {@link #list} may overwrite. */
   public static final int LIST_SPARE = 16;
 
+  /** With so many slots, a word is quicker listed a byte at a time. */
+  private static final int CROWD = 4;
+
   public final long[] words;
   public final long[] summaries;
   public long runs;
@@ -238,6 +241,8 @@ public final class Slots {
   public int list(int run, long wanted, int[] out, int from) {
     if (SlotVectors.COMPRESSES) {
       return SlotVectors.list(words, run << 6, summaries[run] & wanted, out, from);
+    } else if (SlotVectors.LISTS_BYTES && seemsCrowded(run)) {
+      return SlotVectors.listByBytes(words, run << 6, summaries[run] & wanted, out, from);
     }
     int end = from;
     for (long rest = summaries[run] & wanted; rest != 0; rest &= rest - 1) {
@@ -252,6 +257,15 @@ public final class Slots {
       } while (slots != 0);
     }
     return end;
+  }
+
+  /** Whether a run's words have several slots each, going by a few of them. */
+  private boolean seemsCrowded(int run) {
+    int slots = 0;
+    for (int word = 0; word < WORDS; word += WORDS / 4) {
+      slots += Long.bitCount(words[(run << 6) + word]);
+    }
+    return slots >= 4 * CROWD;
   }
 
   /** Writes a word's first four slots, or rubbish for those that it lacks, and returns the rest. */
