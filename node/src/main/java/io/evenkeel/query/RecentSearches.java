@@ -14,14 +14,17 @@ import org.jspecify.annotations.Nullable;
 public final class RecentSearches {
   private static final int LONGEST_BYTES = 4096;
 
-  /** What a plain parser reads a body with. Its schema and statistics go by their identity. */
+  /** What a plain parser reads a body with. All but the name go by their identity. */
   private record Reading(
-      long mapVersion, String index, Schema schema, @Nullable TermStatistics statistics) {
+      Map<String, String> registry,
+      String index,
+      Schema schema,
+      @Nullable TermStatistics statistics) {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public boolean equals(Object other) {
       return other instanceof Reading that
-          && mapVersion == that.mapVersion
+          && registry == that.registry
           && schema == that.schema
           && statistics == that.statistics
           && index.equals(that.index);
@@ -42,30 +45,33 @@ public final class RecentSearches {
   /**
    * Reads a search.
    *
-   * @param mapVersion that of the cluster's map, which holds whatever else a search can name. It is
-   *     read before this call
+   * @param registry that of the cluster's map, which holds whatever else a search can name, and is
+   *     another object after any change. It is read before this call
    */
   public SearchRequest read(
-      SearchParser parser, long mapVersion, byte[] body, Map<String, String> parameters) {
+      SearchParser parser,
+      Map<String, String> registry,
+      byte[] body,
+      Map<String, String> parameters) {
     if (body.length > LONGEST_BYTES || !parser.isPlain(parameters)) {
       return parser.search(body, parameters);
     }
-    var reading = new Reading(mapVersion, parser.index(), parser.schema(), parser.statistics());
+    var reading = new Reading(registry, parser.index(), parser.schema(), parser.statistics());
     Recent<SearchRequest>.Place place = wholes.meet(body);
     SearchRequest known = place == null ? null : place.get(reading);
     if (known != null) {
       return known;
     }
-    SearchParser.Read read = read(parser, mapVersion, body);
+    SearchParser.Read read = read(parser, registry, body);
     if (place != null && read.isShareable()) {
       place.put(reading, read.request());
     }
     return read.request();
   }
 
-  private SearchParser.Read read(SearchParser parser, long mapVersion, byte[] body) {
+  private SearchParser.Read read(SearchParser parser, Map<String, String> registry, byte[] body) {
     QuerySpan span = QuerySpan.in(body);
-    Template template = span == null ? null : template(parser, mapVersion, span.rest(body));
+    Template template = span == null ? null : template(parser, registry, span.rest(body));
     if (span != null && template != null) {
       try {
         return parser.read(
@@ -77,12 +83,13 @@ public final class RecentSearches {
     return parser.read(SearchBody.ofSearch(body, Map.of()), null);
   }
 
-  private @Nullable Template template(SearchParser parser, long mapVersion, byte[] rest) {
+  private @Nullable Template template(
+      SearchParser parser, Map<String, String> registry, byte[] rest) {
     Recent<Tried>.Place place = templates.meet(rest);
     if (place == null) {
       return null;
     }
-    var reading = new Reading(mapVersion, parser.index(), parser.schema(), null);
+    var reading = new Reading(registry, parser.index(), parser.schema(), null);
     Tried tried = place.get(reading);
     if (tried == null) {
       tried = new Tried(parser.template(rest));

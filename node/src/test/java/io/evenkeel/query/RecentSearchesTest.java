@@ -28,6 +28,8 @@ class RecentSearchesTest {
   private static final TermStatistics COUNTS = new Counts(1_000);
   private static final SearchParser PARSER = new SearchParser("jobs", SCHEMA, COUNTS, NOW);
 
+  private static final Map<String, String> REGISTRY = Map.of();
+
   private final RecentSearches recent = new RecentSearches();
 
   private record Counts(long listings) implements TermStatistics {
@@ -119,36 +121,37 @@ class RecentSearchesTest {
                 null,
                 Map.of())),
         body);
-    assertThat(recent.read(PARSER, 1, body.getBytes(UTF_8), Map.of("size", "4")).size())
+    assertThat(recent.read(PARSER, REGISTRY, body.getBytes(UTF_8), Map.of("size", "4")).size())
         .isEqualTo(4);
   }
 
   /** A collection may come between any two reads, but not between each two. */
   @Test
   @SuppressWarnings("ReferenceEquality")
-  void whatComesAgainIsSharedUntilTheMapChanges() {
+  void whatComesAgainIsSharedUntilTheRegistryChanges() {
     String page = "{\"query\":{\"ids\":{\"values\":[\"%d\"]}},\"_source\":[\"title\"]}";
     int wholes = 0;
     int pages = 0;
     for (int id = 0; id < 20; id++) {
-      SearchRequest first = read(1, page.formatted(id));
-      SearchRequest second = read(1, page.formatted(id));
+      SearchRequest first = read(REGISTRY, page.formatted(id));
+      SearchRequest second = read(REGISTRY, page.formatted(id));
       pages += first.source() == second.source() ? 1 : 0;
-      wholes += read(1, page.formatted(id)) == second ? 1 : 0;
-      assertThat(read(2 + id, page.formatted(id)).source()).isNotSameAs(second.source());
+      wholes += read(REGISTRY, page.formatted(id)) == second ? 1 : 0;
+      assertThat(read(Map.of("script", "" + id), page.formatted(id)).source())
+          .isNotSameAs(second.source());
     }
 
     assertThat(wholes).isPositive();
     assertThat(pages).isPositive();
   }
 
-  private SearchRequest read(long mapVersion, String body) {
-    return recent.read(PARSER, mapVersion, body.getBytes(UTF_8), Map.of());
+  private SearchRequest read(Map<String, String> registry, String body) {
+    return recent.read(PARSER, registry, body.getBytes(UTF_8), Map.of());
   }
 
   private void check(SearchParser parser, String body) {
     byte[] bytes = body.getBytes(UTF_8);
-    assertThat(outcome(() -> recent.read(parser, 1, bytes, Map.of())))
+    assertThat(outcome(() -> recent.read(parser, REGISTRY, bytes, Map.of())))
         .as(body)
         .isEqualTo(outcome(() -> parser.search(bytes, Map.of())));
   }

@@ -119,7 +119,10 @@ final class PhraseCounter implements PhraseIndex.Counter {
       long end = field.unitsOf(slots[i] + 1);
       long hinted = hinted(field.unitsOf(slots[i]), end, details[i]);
       anchor.buffer.lines.add(
-          hinted, Detail.mostTimes(details[i]) > 1 ? Math.min(end, hinted + BYTES_AHEAD) : hinted + BYTES_NEAR_HINT);
+          hinted,
+          Detail.mostTimes(details[i]) > 1
+              ? Math.min(end, hinted + BYTES_AHEAD)
+              : hinted + BYTES_NEAR_HINT);
     }
     anchor.buffer.lines.fetch();
   }

@@ -53,7 +53,9 @@ final class SlotVectors {
 
   private SlotVectors() {}
 
-  /** As {@link #list}, in the same time for any word and with no branch. See {@link #LISTS_BYTES}. */
+  /**
+   * As {@link #list}, in the same time for any word and with no branch. See {@link #LISTS_BYTES}.
+   */
   static int listByBytes(long[] words, int first, long wanted, int[] out, int from) {
     int end = from;
     for (long rest = wanted; rest != 0; rest &= rest - 1) {
@@ -61,7 +63,9 @@ final class SlotVectors {
       long slots = words[word];
       for (int at = 0; at < Long.SIZE; at += Byte.SIZE) {
         int bits = (int) (slots >>> at) & 0xFF;
-        IntVector.fromArray(INTS, PLACES, Byte.SIZE * bits).add((word << 6) + at).intoArray(out, end);
+        IntVector.fromArray(INTS, PLACES, Byte.SIZE * bits)
+            .add((word << 6) + at)
+            .intoArray(out, end);
         end += Integer.bitCount(bits);
       }
     }

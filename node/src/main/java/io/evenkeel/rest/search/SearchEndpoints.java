@@ -112,7 +112,7 @@ public final class SearchEndpoints {
                     parser.index(),
                     recent.read(
                         parser,
-                        searcher.coordination().map().version(),
+                        searcher.coordination().map().registry(),
                         request.body(),
                         params.values())))
         .thenApply(
