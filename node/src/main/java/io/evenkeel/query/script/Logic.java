@@ -48,15 +48,15 @@ final class Logic {
   }
 
   static Code and(Code left, Code right) {
-    return choice(left, truth(right), FALSE);
+    return choice(left, truth(right), FALSE, false);
   }
 
   static Code or(Code left, Code right) {
-    return choice(left, TRUE, truth(right));
+    return choice(left, TRUE, truth(right), false);
   }
 
   static Code not(Code operand) {
-    return choice(operand, FALSE, TRUE);
+    return choice(operand, FALSE, TRUE, false);
   }
 
   private static Code truth(Code operand) {
@@ -75,10 +75,10 @@ final class Logic {
         });
   }
 
-  static Code choice(Code test, Code first, Code second) {
+  static Code choice(Code test, Code first, Code second, boolean mayPromote) {
     boolean dynamic = first.dynamic || second.dynamic;
     Type promoted = first.type.promotedWith(second.type);
-    boolean promotes = !dynamic && promoted.isPrimitiveNumber();
+    boolean promotes = mayPromote && !dynamic && promoted.isPrimitiveNumber();
     Code then = promotes ? Arithmetic.cast(promoted, first) : first;
     Code otherwise = promotes ? Arithmetic.cast(promoted, second) : second;
     return new Code(then.type.or(otherwise.type), dynamic) {

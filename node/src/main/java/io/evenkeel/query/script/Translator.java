@@ -80,7 +80,7 @@ final class Translator {
       case Syntax.If s ->
           new Statement.Branch(
               code(s.test()), block(s.then(), isLast), block(s.otherwise(), isLast));
-      case Syntax.Return s -> returning(s.value() == null ? NULL : code(s.value()));
+      case Syntax.Return s -> returning(s.value() == null ? NULL : converted(s.value()));
       case Syntax.Declare s -> declare(s);
       case Syntax.Assign s when s.target() instanceof Syntax.Name && !isLast -> store(s);
       case Syntax.Assign _, Syntax.Call _ when !isLast -> new Statement.Effect(code(syntax));
@@ -88,7 +88,7 @@ final class Translator {
         if (!isLast) {
           throw new ScriptException("the result of a statement is not used");
         }
-        yield returning(code(syntax));
+        yield returning(converted(syntax));
       }
     };
   }
@@ -109,7 +109,7 @@ final class Translator {
     Type type = declare.type();
     Code value =
         declare.value() != null
-            ? code(declare.value())
+            ? converted(declare.value())
             : new Code.Constant(type.isNumber() ? 0 : type == Type.BOOLEAN ? false : null, false);
     boolean isFixed = !reassigned.contains(declare.name());
     if (type != Type.ANY || !isField(value)) {
@@ -133,8 +133,8 @@ final class Translator {
     if (!(code(assign.target()) instanceof Variable variable)) {
       throw new ScriptException("only a variable of the script's own can be assigned to");
     }
-    Code value = code(assign.value());
     Operator operator = assign.operator();
+    Code value = code(assign.value(), operator == null);
     if (operator == null) {
       return new Statement.Store(variable, Arithmetic.assigned(variable.type, value));
     }
@@ -153,6 +153,15 @@ final class Translator {
   }
 
   private Code code(Syntax syntax) {
+    return code(syntax, false);
+  }
+
+  /** What goes where Painless knows the type. It then converts each branch of a choice alone. */
+  private Code converted(Syntax syntax) {
+    return code(syntax, true);
+  }
+
+  private Code code(Syntax syntax, boolean isConverted) {
     Parser.checkDepth(++depth);
     size++;
     Code code =
@@ -163,17 +172,17 @@ final class Translator {
           case Syntax.Element s -> element(s);
           case Syntax.Call s -> call(s);
           case Syntax.Unary s -> unary(s.operator(), code(s.operand()));
-          case Syntax.Binary s -> binary(s.operator(), code(s.left()), code(s.right()));
+          case Syntax.Binary s -> binary(s.operator(), code(s.left()), code(s.right(), isConverted && s.operator().equals("?:")));
           case Syntax.Choice s -> {
-            List<Code> parts = codes(List.of(s.test(), s.then(), s.otherwise()));
-            yield folded(Logic.choice(parts.get(0), parts.get(1), parts.get(2)), parts);
+            List<Code> parts = codes(List.of(s.test(), s.then(), s.otherwise()), isConverted);
+            yield folded(Logic.choice(parts.get(0), parts.get(1), parts.get(2), !isConverted), parts);
           }
           case Syntax.Cast s -> {
-            Code operand = code(s.operand());
+            Code operand = converted(s.operand());
             yield folded(Arithmetic.cast(s.type(), operand), List.of(operand));
           }
           case Syntax.Assign s -> assign(s);
-          case Syntax.Collection s -> collection(codes(s.items()), s.isMap());
+          case Syntax.Collection s -> collection(codes(s.items(), true), s.isMap());
           case Syntax.Declare _, Syntax.If _, Syntax.Return _, Syntax.Block _ ->
               throw new IllegalArgumentException("a statement is no expression");
         };
@@ -181,10 +190,10 @@ final class Translator {
     return code;
   }
 
-  private List<Code> codes(List<Syntax> all) {
+  private List<Code> codes(List<Syntax> all, boolean areConverted) {
     var codes = new ArrayList<Code>(all.size());
     for (Syntax each : all) {
-      codes.add(code(each));
+      codes.add(code(each, areConverted));
     }
     return codes;
   }
@@ -275,7 +284,7 @@ final class Translator {
     String name = syntax.name();
     DocFields fields = asDoc(syntax.on());
     String owner = asClass(syntax.on());
-    List<Code> arguments = codes(syntax.arguments());
+    List<Code> arguments = codes(syntax.arguments(), owner != null || syntax.on() == null || syntax.on().equals(new Syntax.Name("params")));
     if (syntax.on() == null || owner != null) {
       return folded(
           Functions.call(owner == null ? name : owner + "." + name, arguments), arguments);

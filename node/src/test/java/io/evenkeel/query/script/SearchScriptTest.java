@@ -95,6 +95,7 @@ class SearchScriptTest {
           Math.round(doc['g'].arcDistance(1, 2)) => 5501170
           doc['i'].contains(7) ? 1 : doc['i'].contains(7L) ? 2 : 3 => 2
           params.M[doc['k'].value] + params.M.getOrDefault(doc['k'][1], 4) => 6
+          def x = doc['b'].value ? 1 : 2.0; x / 2 => 0
           def x = 1; x += 0.5; x => 1
           def f = doc.i; long x = f.value; if (x > 5) { x *= 2 } else return 0; x++; return x => 15
           if (doc['i'].value > 9) { return 1 } => 0
