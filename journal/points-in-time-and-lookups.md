@@ -13,3 +13,6 @@
 | Phrase suggester | Term suggesters' options, and one count of the runs of words. | Counting uses of words, which no server keeps. |
 
 Generated requests were compared with OpenSearch 3.5. It corrected two guesses: `max_errors` is 0.5 by default, and with `unicode_aware` only ASCII counts as shared.
+
+The first fuzzy completion built an automaton for every length, and took 770 ms for 45 characters with two edits. Asking first which lengths have inputs brought that to 183 ms, on a cold cluster of three cores. OpenSearch took 19 ms.
+The first phrase suggester listed every phrase, and refused nine misspelled words. It now keeps only the best starts that go on alike.

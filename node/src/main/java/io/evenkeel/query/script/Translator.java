@@ -172,10 +172,15 @@ final class Translator {
           case Syntax.Element s -> element(s);
           case Syntax.Call s -> call(s);
           case Syntax.Unary s -> unary(s.operator(), code(s.operand()));
-          case Syntax.Binary s -> binary(s.operator(), code(s.left()), code(s.right(), isConverted && s.operator().equals("?:")));
+          case Syntax.Binary s ->
+              binary(
+                  s.operator(),
+                  code(s.left()),
+                  code(s.right(), isConverted && s.operator().equals("?:")));
           case Syntax.Choice s -> {
             List<Code> parts = codes(List.of(s.test(), s.then(), s.otherwise()), isConverted);
-            yield folded(Logic.choice(parts.get(0), parts.get(1), parts.get(2), !isConverted), parts);
+            yield folded(
+                Logic.choice(parts.get(0), parts.get(1), parts.get(2), !isConverted), parts);
           }
           case Syntax.Cast s -> {
             Code operand = converted(s.operand());
@@ -284,7 +289,10 @@ final class Translator {
     String name = syntax.name();
     DocFields fields = asDoc(syntax.on());
     String owner = asClass(syntax.on());
-    List<Code> arguments = codes(syntax.arguments(), owner != null || syntax.on() == null || syntax.on().equals(new Syntax.Name("params")));
+    List<Code> arguments =
+        codes(
+            syntax.arguments(),
+            owner != null || syntax.on() == null || syntax.on().equals(new Syntax.Name("params")));
     if (syntax.on() == null || owner != null) {
       return folded(
           Functions.call(owner == null ? name : owner + "." + name, arguments), arguments);

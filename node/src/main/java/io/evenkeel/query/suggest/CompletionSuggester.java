@@ -128,19 +128,23 @@ final class CompletionSuggester {
 
   Suggested suggest(String prefix) {
     List<String> spellings = Suggestion.spellings(type, type.searchAnalyzer(), prefix);
-    Node fits =
-        Nodes.anyOf(
-            spellings.stream()
-                .map(
-                    each ->
-                        fuzzy == null
-                            ? search.startingWith(Suggestion.SPELLING, each)
-                            : fuzzy.all(search, each))
-                .toList());
+    List<Node> choices =
+        spellings.stream()
+            .map(
+                each ->
+                    fuzzy == null
+                        ? search.startingWith(Suggestion.SPELLING, each)
+                        : fuzzy.all(search, each))
+            .toList();
+    Node fits = Nodes.anyOf(choices);
     if (fuzzy != null) {
-      splitContexts(spellings.stream().flatMap(each -> fuzzy.of(search, each).stream()).toList());
+      var tiers = new ArrayList<PrefixTiers.Tier>();
+      for (int i = 0; i < choices.size(); i++) {
+        tiers.addAll(fuzzy.of(search, paths, spellings.get(i), choices.get(i)));
+      }
+      splitContexts(tiers);
     }
-    for (boolean more = true; more; ) {
+    for (boolean more = !contexts.isEmpty(); more; ) {
       Node unseen = Nodes.not(Nodes.termSet(Suggestion.TEXT, texts));
       Node inputs = Nodes.filtered(fits, unseen);
       more = chooseAmong(inputs, fuzzy == null ? inputs : unseen);

@@ -13,6 +13,7 @@ import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,14 +31,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class PhraseSuggester {
   private static final int MOST_GENERATORS = 4;
-  private static final int MOST_PHRASES = 50_000;
+  private static final int MOST_STEPS = 100_000;
   private static final int MOST_RUNS = 5_000;
   private static final int LONGEST_RUN = 3;
 
   /** A word for one place, and how likely it is to be what was meant there. */
   private record Candidate(String text, double meant, boolean typed) {}
 
-  private record Scored(List<Candidate> words, String text, double score) {}
+  /** The start of a phrase, and the logarithm of its likelihood. */
+  private record Scored(List<Candidate> words, String text, int errors, double log) {
+    static final Scored EMPTY = new Scored(List.of(), "", 0, 0);
+    static final Comparator<Scored> BEST_FIRST =
+        Comparator.comparingDouble(Scored::log)
+            .reversed()
+            .thenComparing(Scored::text, SortValue::compareText);
+
+    /** OpenSearch raises e to a logarithm of base 10. */
+    double score() {
+      return StrictMath.exp(log);
+    }
+  }
+
+  /** Starts that are equal in this go on alike. */
+  private record Outlook(int errors, List<Candidate> lastWords) {}
 
   private final ParseContext context;
   private final String field;
@@ -53,6 +69,7 @@ final class PhraseSuggester {
   private final String separator;
   private final @Nullable String preTag;
   private final String postTag;
+  private int steps;
 
   PhraseSuggester(ParseContext context, Options options) {
     this.context = context;
@@ -80,9 +97,12 @@ final class PhraseSuggester {
     if (!(typedRight > 0 && confidence >= 0 && mostErrors > 0 && discount > 0)) {
       throw options.error(
           "needs a positive [real_word_error_likelihood], [max_errors] and [discount], and no negative [confidence]");
-    } else if (given.size() > MOST_GENERATORS || size > 100 || (preTag + postTag).length() > 200) {
+    } else if (given.size() > MOST_GENERATORS
+        || size > 100
+        || separator.length() > 10
+        || (preTag + postTag).length() > 200) {
       throw options.error(
-          "is limited to %d generators, a [size] of 100, and tags of 200 characters"
+          "is limited to %d generators, a [size] of 100, a [separator] of 10 and tags of 200 characters"
               .formatted(MOST_GENERATORS));
     }
     for (JsonNode json :
@@ -110,19 +130,20 @@ final class PhraseSuggester {
     if (typed.isEmpty() || typed.size() >= mostWords) {
       return;
     }
-    var phrases = new ArrayList<List<Candidate>>();
     int errors =
         (int) Math.max(1, mostErrors >= 1 ? mostErrors : Math.round(mostErrors * typed.size()));
-    combine(candidates(typed), new ArrayList<>(), errors, phrases);
-    PhraseModel model = model(phrases);
-    double bar = confidence * scored(phrases.getFirst(), model).score;
+    List<List<Candidate>> places = candidates(typed);
+    PhraseModel model = model(places);
+    Scored unchanged = Scored.EMPTY;
+    List<Scored> phrases = List.of(Scored.EMPTY);
+    for (List<Candidate> choices : places) {
+      unchanged = extended(unchanged, choices.getFirst(), model);
+      phrases = bestExtended(phrases, choices, errors, model);
+    }
+    double bar = confidence * unchanged.score();
     phrases.stream()
-        .map(phrase -> scored(phrase, model))
-        .filter(each -> each.score > bar)
-        .sorted(
-            Comparator.comparingDouble(Scored::score)
-                .reversed()
-                .thenComparing(Scored::text, SortValue::compareText))
+        .filter(each -> each.score() > bar)
+        .sorted(Scored.BEST_FIRST)
         .limit(size)
         .forEach(each -> write(each, options.addObject()));
   }
@@ -147,20 +168,37 @@ final class PhraseSuggester {
     return places;
   }
 
-  /** Adds every way to go on with at most so many changes, the unchanged one first. */
-  private static void combine(
-      List<List<Candidate>> places, List<Candidate> start, int errors, List<List<Candidate>> out) {
-    if (start.size() == places.size()) {
-      out.add(List.copyOf(start));
-      checkSize(out.size(), MOST_PHRASES);
-      return;
+  /** The starts that are one word longer, and may still become one of the best phrases. */
+  private List<Scored> bestExtended(
+      List<Scored> starts, List<Candidate> choices, int errors, PhraseModel model) {
+    var alike = new LinkedHashMap<Outlook, List<Scored>>();
+    for (Scored start : starts) {
+      for (Candidate word : start.errors == errors ? choices.subList(0, 1) : choices) {
+        Scored longer = extended(start, word, model);
+        var outlook = new Outlook(longer.errors, last(gramSize - 1, longer.words));
+        alike.computeIfAbsent(outlook, _ -> new ArrayList<>()).add(longer);
+      }
     }
-    List<Candidate> choices = places.get(start.size());
-    for (Candidate word : errors == 0 ? choices.subList(0, 1) : choices) {
-      start.add(word);
-      combine(places, start, word.typed ? errors : errors - 1, out);
-      start.removeLast();
-    }
+    return alike.values().stream()
+        .flatMap(same -> same.stream().sorted(Scored.BEST_FIRST).limit(size))
+        .toList();
+  }
+
+  private Scored extended(Scored start, Candidate word, PhraseModel model) {
+    checkSize(++steps, MOST_STEPS);
+    var words = new ArrayList<>(start.words);
+    words.add(word);
+    double likelihood =
+        model.likelihood(last(gramSize, words).stream().map(Candidate::text).toList());
+    return new Scored(
+        words,
+        start.words.isEmpty() ? word.text : start.text + separator + word.text,
+        start.errors + (word.typed ? 0 : 1),
+        start.log + StrictMath.log10(word.meant * likelihood));
+  }
+
+  private static List<Candidate> last(int count, List<Candidate> words) {
+    return words.subList(Math.max(0, words.size() - count), words.size());
   }
 
   private static void checkSize(int count, int most) {
@@ -170,16 +208,22 @@ final class PhraseSuggester {
     }
   }
 
-  private PhraseModel model(List<List<Candidate>> phrases) {
+  private PhraseModel model(List<List<Candidate>> places) {
     Set<String> runs = new TreeSet<>();
-    for (List<Candidate> phrase : phrases) {
-      List<String> words = phrase.stream().map(Candidate::text).toList();
-      for (int end = 1; end <= words.size(); end++) {
-        for (int start = Math.max(0, end - gramSize); start < end; start++) {
-          runs.add(String.join(separator, words.subList(start, end)));
-        }
+    for (int start = 0; start < places.size(); start++) {
+      List<String> sofar = List.of("");
+      for (int at = start; at < Math.min(places.size(), start + gramSize); at++) {
+        checkSize(runs.size() + sofar.size() * places.get(at).size(), MOST_RUNS);
+        List<Candidate> next = places.get(at);
+        sofar =
+            sofar.stream()
+                .flatMap(
+                    run ->
+                        next.stream()
+                            .map(word -> run.isEmpty() ? word.text : run + separator + word.text))
+                .toList();
+        runs.addAll(sofar);
       }
-      checkSize(runs.size(), MOST_RUNS);
     }
     WordCounts counts =
         Objects.requireNonNull(
@@ -194,16 +238,6 @@ final class PhraseSuggester {
         (double) Math.max(1, words + context.statistics().terms(field).size()),
         separator,
         discount);
-  }
-
-  private Scored scored(List<Candidate> phrase, PhraseModel model) {
-    List<String> words = phrase.stream().map(Candidate::text).toList();
-    double sum = 0;
-    for (int at = 0; at < words.size(); at++) {
-      List<String> run = words.subList(Math.max(0, at + 1 - gramSize), at + 1);
-      sum += StrictMath.log10(phrase.get(at).meant * model.likelihood(run));
-    }
-    return new Scored(phrase, String.join(separator, words), StrictMath.exp(sum));
   }
 
   /** Changed words that follow each other share their tags. */
@@ -223,6 +257,6 @@ final class PhraseSuggester {
                   })
               .collect(Collectors.joining(separator)));
     }
-    option.put("score", (float) phrase.score);
+    option.put("score", (float) phrase.score());
   }
 }

@@ -4,12 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.schema.Suggestion;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The {@code fuzzy} options of a completion. As in OpenSearch, an input's weight is multiplied by
@@ -19,6 +25,7 @@ import java.util.List;
  */
 record PrefixTiers(int edits, boolean transpositions, int shortest, int fixed, boolean inBytes) {
   private static final int LONGEST_BYTES = 100;
+  private static final int FEW_TIERS = 6;
 
   record Tier(Node inputs, int boost) {}
 
@@ -46,17 +53,83 @@ record PrefixTiers(int edits, boolean transpositions, int shortest, int fixed, b
         : near(context, spelling, fixed, false);
   }
 
-  List<Tier> of(ParseContext context, String spelling) {
+  /** The tiers that may have inputs, in the field at the end of those paths. */
+  List<Tier> of(ParseContext context, List<String> paths, String spelling, Node all) {
     if (isExact(spelling)) {
-      return List.of(new Tier(all(context, spelling), boost(spelling, length(spelling))));
+      return List.of(new Tier(all, boost(spelling, length(spelling))));
     }
     // An input fits as soon as the rest of the prefix could be left out, and shares no more.
     int most = Math.max(fixed, length(spelling) - edits);
     var tiers = new ArrayList<Tier>();
+    BitSet filled =
+        most - fixed < FEW_TIERS ? null : filledTiers(context, paths, spelling, all, most);
     for (int shared = fixed; shared <= most; shared++) {
-      tiers.add(new Tier(near(context, spelling, shared, shared < most), boost(spelling, shared)));
+      if (filled == null || filled.get(shared)) {
+        tiers.add(
+            new Tier(near(context, spelling, shared, shared < most), boost(spelling, shared)));
+      }
     }
     return tiers;
+  }
+
+  /**
+   * Each tier's automaton grows with the prefix, and a long prefix has many tiers that are empty.
+   * So a preliminary search counts the inputs that share each number of whole characters.
+   */
+  private BitSet filledTiers(
+      ParseContext context, List<String> paths, String spelling, Node all, int most) {
+    List<String> starts =
+        IntStream.rangeClosed(0, spelling.codePointCount(0, spelling.length()))
+            .mapToObj(
+                characters -> spelling.substring(0, spelling.offsetByCodePoints(0, characters)))
+            .toList();
+    var sharing =
+        new AggPlan.Filters(
+            starts.stream()
+                .map(
+                    start ->
+                        start.isEmpty()
+                            ? Node.ALL
+                            : context.startingWith(Suggestion.SPELLING, start))
+                .toList(),
+            List.of());
+    var fitting =
+        new AggPlan.Nested(paths, List.of(new AggPlan.Filters(List.of(all), List.of(sharing))));
+    var plan =
+        new Plan(
+            Nodes.nested(paths, all, Node.Nested.Mode.NONE),
+            null,
+            List.of(),
+            List.of(),
+            0,
+            false,
+            List.of(fitting));
+    return context
+        .preliminaries()
+        .run(
+            plan,
+            found -> {
+              List<AggPartial> inner = inside(inside(found.aggs()));
+              long[] counts =
+                  inner.isEmpty() ? new long[0] : ((AggPartial.Buckets) inner.getFirst()).counts();
+              var filled = new BitSet();
+              for (int i = 0; i < counts.length; i++) {
+                boolean isLast = i == counts.length - 1;
+                if (counts[i] > (isLast ? 0 : counts[i + 1])) {
+                  filled.set(
+                      Math.min(most, length(starts.get(i))),
+                      isLast ? most + 1 : length(starts.get(i + 1)));
+                }
+              }
+              return filled;
+            });
+  }
+
+  /** The results within a lone bucket. */
+  private static List<AggPartial> inside(List<AggPartial> results) {
+    return results.isEmpty()
+        ? results
+        : ((AggPartial.Buckets) results.getFirst()).subs().getFirst();
   }
 
   private boolean isExact(String spelling) {

@@ -84,6 +84,10 @@ class ForgivingSearchesTest {
               .containsExactly("truck driver", "track layer");
           assertThat(options.findValuesAsText("_score")).containsExactly("12.0", "8.0");
           assertThat(
+                  suggest("'prefix': 'truck drover', 'completion': {'field': 'typed', 'fuzzy': {}}")
+                      .findValuesAsText("_score"))
+              .containsExactly("24.0");
+          assertThat(
                   suggest(
                           "'prefix': 'nihgt', 'completion': {'field': 'typed', 'fuzzy': true, 'skip_duplicates': true}")
                       .findValuesAsText("text"))
