@@ -103,7 +103,7 @@ Each large use of a server's heap has a limit, for all its indexes together. The
 
 | Use | Most | When that is full |
 |---|---|---|
-| [Folds](../docs/kernel.md) | A quarter, up to 128 MiB, and 32 MiB more | The next waits |
+| [Folds](../docs/kernel.md) | A quarter, up to 192 MiB, and a third as much or 32 MiB more. As much again for each GiB of the heap | The next waits |
 | Deltas | A fifth; a sixteenth. They are mostly outside the heap, where four bytes count as one | The largest are folded, and writes to them wait |
 | [Analyzers](../docs/limits.md#analysis) | A fifth | The rest may be dropped, and are built again at their next use |
 | Changes that wait for the search index | A third, up to 144 MiB, and 48 MiB for one index; a tenth | Their group is compared with the record store |
