@@ -13,4 +13,4 @@ No answer was wrong or partial.
 **Fix.** A slow server also rests by the overdue requests that it still owes, and relays announce five frames ahead. That uncovered a second delay: a spare's drill could reach a server first, and the real request then queued twice.
 A drill now follows the answer.
 
-**Test.** `RotaTest.theyHoldNoSearchUpAfterAQuarterOfASecond`, with its first limit.
+**Test.** `ForecastTest.theyHoldNoSearchUpAfterAQuarterOfASecond`, with its first limit.

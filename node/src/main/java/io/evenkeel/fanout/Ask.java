@@ -38,6 +38,8 @@ final class Ask {
   private final Address address;
   private List<Share> shares;
   private @Nullable Attempt second;
+  private long number;
+  private double work;
   private boolean overdue;
   private boolean answered;
 
@@ -58,7 +60,8 @@ final class Ask {
 
   void send() {
     peers.loop.requireInLoop();
-    peers.get(server).asked++;
+    work = gather.frame.searches() * Forecast.workOf(server, shares);
+    number = peers.get(server).sent(work, peers.loop.nowNanos());
     boolean regular = gather.isStarting() && shares.stream().anyMatch(it -> it.owner() == server);
     exchange.send(
         gather.frame,
@@ -97,7 +100,8 @@ final class Ask {
         HEDGED.inc();
         peers.times.count(Event.HEDGED, 1);
         second = new Attempt(gather, this);
-        peers.budget.spend(Relief.costOfCovers(gather.weight, second.start(shares)));
+        // About half of a request's cost is fixed, and half follows its shares.
+        peers.budget.spend(gather.weight * (1 + second.start(shares)) / 2);
       }
     }
     if (second != null && matters()) {
@@ -110,7 +114,7 @@ final class Ask {
       overdue = true;
       exchange.holdAgainstReceiver();
       peers.times.count(Event.OVERDUE, 1);
-      peers.get(server).becameOverdue(peers.loop.nowNanos());
+      peers.get(server).overdue++;
     }
   }
 
@@ -123,15 +127,13 @@ final class Ask {
 
   /** A request that lost its race was cancelled, and its refusal shows how slow its server is. */
   private void ended(@Nullable Reply got) {
-    peers.get(server).owed -= overdue ? 1 : 0;
+    peers.get(server).ended(number);
     if (got != null) {
-      peers.get(server).heard(got.load(), peers.loop.nowNanos());
+      peers.get(server).heard(got, work, peers.loop.nowNanos());
       gather.lagging.heard(server, got, shares);
     }
     if (got != null && (!got.isRefusal() || (overdue && gather.done))) {
-      peers
-          .get(server)
-          .answered(exchange.ageNanos(), gather.medianNanos(), exchange.isHeldAgainstReceiver());
+      peers.get(server).answered(exchange.ageNanos());
       gather.answered(exchange, exchange.ageNanos());
     }
     if (open && matters()) {

@@ -6,10 +6,10 @@ import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.PeerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -129,10 +129,10 @@ final class Attempt {
     Map<Integer, List<Share>> byServer = new LinkedHashMap<>();
     List<Share> displaced = new ArrayList<>();
     for (Share share : shares) {
-      int first = gather.cut.standIns().getOrDefault(share, share.owner());
+      int first = gather.standIns.getOrDefault(share, share.owner());
       if (mayAsk(peers.address(first), share)
           && map.serves(first, map.group(share.group()))
-          && !isRelieved(first)) {
+          && !isAvoided(first)) {
         byServer.computeIfAbsent(first, _ -> new ArrayList<>()).add(share);
       } else {
         displaced.add(share);
@@ -140,7 +140,7 @@ final class Attempt {
     }
     Map<Detour, List<Share>> byDetour = new LinkedHashMap<>();
     Map<Integer, CoverChoice> choices = new HashMap<>();
-    Set<Integer> covering = new HashSet<>();
+    var forecast = new Forecast(gather, gather.isStarting());
     for (Share share : displaced) {
       CoverChoice covers =
           choices.computeIfAbsent(
@@ -148,7 +148,7 @@ final class Attempt {
               owner ->
                   new CoverChoice(
                       map, displaced.stream().filter(it -> it.owner() == owner).toList()));
-      int server = choose(share, map, quickest(share, byServer.keySet(), covering, covers));
+      int server = choose(share, map, quickest(share, forecast, covers));
       if (server == NOBODY) {
         Detour detour = detourFor(share, map);
         if (detour == null) {
@@ -159,9 +159,9 @@ final class Attempt {
         continue;
       }
       byServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(share);
-      covering.add(server);
-      if (server != share.owner() && covers.add(server)) {
-        peers.get(share.owner()).covered++;
+      if (server != share.owner()) {
+        peers.get(share.owner()).covered += covers.isEmpty() ? 1 : 0;
+        var _ = forecast.cover(server, covers);
       }
     }
     byServer.forEach((server, some) -> ask(server, peers.address(server), some));
@@ -185,8 +185,8 @@ final class Attempt {
   }
 
   /**
-   * Prefers a server that is not late, then one that should be able to answer, and then the
-   * quickest. So a slow machine's work goes to those with time to spare. A relieved owner comes
+   * Prefers a server that is not suspect, then one that should be able to answer, and then the
+   * quickest. So a slow machine's work goes to those with time to spare. An avoided owner comes
    * last, as one share costs it nearly as much as all.
    */
   private int choose(Share share, ClusterMap map, Comparator<Integer> quickest) {
@@ -196,11 +196,11 @@ final class Attempt {
     for (int server : candidates(group)) {
       Address address = peers.address(server);
       boolean unfit =
-          isRelieved(server)
+          isAvoided(server)
               || peers.detector.isDown(address)
-              || (server == share.owner() && gather.cut.standIns().containsKey(share));
+              || (server == share.owner() && gather.standIns.containsKey(share));
       int rank =
-          (unfit ? 4 : !peers.detector.isHealthy(address) ? 2 : 0)
+          (unfit ? 4 : peers.detector.stateOf(address) == PeerState.SUSPECT ? 2 : 0)
               + (map.serves(server, group) ? 0 : 1);
       boolean better = rank < bestRank || (rank == bestRank && quickest.compare(server, best) < 0);
       if (better && mayAsk(address, share) && !peers.detector.isLost(address)) {
@@ -218,35 +218,14 @@ final class Attempt {
     return servers;
   }
 
-  /**
-   * The owner first, and then one that already covers it, and then one that can cover much of it.
-   * If the group reaches outside the range, other relays ask its members too, and they draw lots by
-   * how busy they are. Among equals, neighbours in one zone need the fewest covers between them. A
-   * {@link Hold} needs the same choice every time.
-   */
-  private Comparator<Integer> quickest(
-      Share share, Set<Integer> asked, Set<Integer> covering, CoverChoice covers) {
+  /** The owner first. A {@link Hold} needs the same choice every time. */
+  private Comparator<Integer> quickest(Share share, Forecast forecast, CoverChoice covers) {
     Comparator<Integer> ownerFirst = comparing(server -> server != share.owner());
-    if (!gather.hold.isNone()) {
-      return ownerFirst;
-    }
-    boolean inRange = peers.map().group(share.group()).members().stream().allMatch(gather.cut::has);
-    return ownerFirst
-        .thenComparing(server -> !covers.has(server))
-        .thenComparingDouble(
-            server -> inRange ? 0 : covers.weigh(server, gather.relief.draw(server)))
-        .thenComparingDouble(
-            server ->
-                (1.0
-                        + peers
-                            .get(server)
-                            .usualMillis(asked.contains(server), covering.contains(server)))
-                    / covers.reach(server))
-        .thenComparing(server -> peers.map().server(server).zone());
+    return gather.hold.isNone() ? ownerFirst.thenComparing(forecast.soonest(covers)) : ownerFirst;
   }
 
-  private boolean isRelieved(int server) {
-    return !gather.relieved.isEmpty() && gather.relieved.contains(peers.address(server));
+  private boolean isAvoided(int server) {
+    return !gather.avoided.isEmpty() && gather.avoided.contains(peers.address(server));
   }
 
   private boolean mayAsk(Address server, Share share) {

@@ -25,13 +25,14 @@ final class CoverChoice {
     return chosen.contains(server);
   }
 
-  /** Returns whether it is the first. */
-  boolean add(int server) {
-    boolean first = chosen.isEmpty();
+  boolean isEmpty() {
+    return chosen.isEmpty();
+  }
+
+  void add(int server) {
     if (!has(server)) {
       chosen.add(server);
     }
-    return first;
   }
 
   /** How many shares the server could take that no chosen one can, and at least 1. */
@@ -42,11 +43,5 @@ final class CoverChoice {
       count += members.contains(server) && members.stream().noneMatch(this::has) ? 1 : 0;
     }
     return Math.max(1, count);
-  }
-
-  /** A server's lot, of which the least wins, made better by its reach. */
-  double weigh(int server, double lot) {
-    int reach = reach(server);
-    return lot / (reach * reach * reach);
   }
 }

@@ -167,10 +167,6 @@ final class Exchange {
     }
   }
 
-  boolean isHeldAgainstReceiver() {
-    return debt != null;
-  }
-
   /** Takes the reply for the merge. */
   void accept(Reply got, Kind kind) {
     peers.loop.requireInLoop();

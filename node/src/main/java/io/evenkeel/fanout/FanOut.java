@@ -34,10 +34,6 @@ public final class FanOut {
 
   private static final long NO_TICK = Long.MIN_VALUE;
 
-  // A relay is behind if about that many of its last frames have waited this long past their tick.
-  private static final int FRAMES_AVERAGED = 16;
-  private static final long BEHIND_NANOS = Tick.NANOS;
-
   enum Role {
     ROUTER,
     ROOT,
@@ -56,8 +52,6 @@ public final class FanOut {
   private final List<Gather> out = new ArrayList<>();
   private volatile int lastOwners = 1;
   private volatile int lastTiers;
-  private long usualWaitNanos;
-  private volatile Rota.@Nullable Outlook outlook;
   private Loop.@Nullable Timer nextSend;
 
   /** That of a router's own searches. */
@@ -209,11 +203,6 @@ public final class FanOut {
     return peers.lag.nanos();
   }
 
-  /** That of a relay, for its askers. */
-  Rota.@Nullable Outlook outlook() {
-    return outlook;
-  }
-
   /** What it tells its askers. */
   Load load() {
     return peers.credit.load().withStride(peers.stride());
@@ -317,35 +306,21 @@ public final class FanOut {
     }
     Tick tick = pace.tickOfFrame(dueTick, topology.sharedNanos(), lastTiers);
     boolean drill = batch.searches > 0 && pace.isDrill(tick);
-    List<Cover> covers =
-        cut.tiers() == 1 ? peers.rota.covers(batch.asOf, cut, tick) : batch.kind.covers();
     Pace.Flight flight =
         pace.sent(loop.nowNanos(), tick, Math.max(batch.size(), batch.searches), batch.waitNanos());
     var gather =
         new Gather(
-            peers, lane, batch, cut.with(batch.kind.scope(), covers), flight, this::sendSoon);
+            peers,
+            lane,
+            batch,
+            cut.with(batch.kind.scope(), batch.kind.covers()),
+            flight,
+            this::sendSoon);
     if (out.isEmpty()) {
       peers.watched.checkAfter(peers.checkNanos(), this::check);
     }
     out.add(gather);
     gather.start(drill);
-
-    if (role == Role.RELAY) {
-      announce(gather, tick, loop.nowNanos() - batch.arrivedNanos() - tick.periodNanos());
-    }
-  }
-
-  private void announce(Gather newest, Tick tick, long waitedNanos) {
-    usualWaitNanos += (Math.min(waitedNanos, 2 * BEHIND_NANOS) - usualWaitNanos) / FRAMES_AVERAGED;
-    long ticks = (long) Rota.FRAMES_PER_OUTLOOK * tick.stride();
-    long from = (Math.floorDiv(tick.number(), ticks) + 1) * ticks;
-    Rota.Outlook last = outlook;
-    // What has been announced stands until it is due, unless the clock has been set back.
-    if (last == null
-        || last.fromTick() <= tick.number()
-        || last.fromTick() > from + Rota.FRAMES_PER_OUTLOOK * Stride.LONGEST) {
-      outlook = new Rota.Outlook(from, newest.relief.shifts(), usualWaitNanos > BEHIND_NANOS);
-    }
   }
 
   /**

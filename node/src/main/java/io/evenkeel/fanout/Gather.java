@@ -38,9 +38,12 @@ final class Gather {
   final Frame frame;
   final ScopeCutter.Cut cut;
   final Hold hold;
-  final Relief relief;
   final Lagging lagging;
-  final Set<Address> relieved;
+  final Set<Address> avoided;
+
+  /** For some of the shares, whom to ask before the owner. */
+  final Map<Share, Integer> standIns;
+
   final List<Exchange> sent = new ArrayList<>();
 
   /** What one server's work on this frame counts for in the budget for asking twice. */
@@ -107,10 +110,12 @@ final class Gather {
     startNanos = peers.watched.nowNanos();
     leftAtNanos = peers.loop.nowNanos();
     weight = weightOf(batch.searches / peers.credit.load().capacity(), lane);
-    relief = new Relief(this, batch.isRelayed());
     lagging = new Lagging(peers, frame);
     hold = batch.kind.scope().hold();
-    relieved = hold.isNone() ? relief.toRelieve(cut, weight) : Set.of();
+    boolean free = hold.isNone() && cut.tiers() == 0;
+    avoided = free ? peers.toAvoid(cut.owners(), weight) : Set.of();
+    standIns = free ? new Forecast(this, true).standIns(avoided) : new HashMap<>();
+    standIns.putAll(cut.standIns());
     root = new Attempt(this, null);
     ranges = cut.ranges().stream().map(range -> new RangeAsk(this, range)).toList();
   }
@@ -131,11 +136,6 @@ final class Gather {
     peers.times.took(Stage.WAIT, leftAtNanos - batch.arrivedNanos());
     peers.times.count(Event.FRAMES, 1);
     peers.times.count(Event.SEARCHES, batch.searches);
-    List<Integer> resting =
-        cut.standIns().keySet().stream().map(Share::owner).filter(cut::has).distinct().toList();
-    resting.forEach(owner -> peers.get(owner).covered++);
-    peers.times.count(Event.RESTED, resting.size());
-    peers.times.count(Event.RELIEVED, relieved.size());
     root.await(ranges.size());
     ranges.forEach(RangeAsk::start);
     firstRequests = ranges.size() + root.start(cut.shares());
@@ -210,6 +210,7 @@ final class Gather {
       medianTravelNanos = exchange.travelNanos;
       peers.usualNanos += (tookNanos - peers.usualNanos) / FRAMES_AVERAGED;
       long travelNanos = Math.min(tookNanos, medianTravelNanos);
+      peers.travelNanos += (travelNanos - peers.travelNanos) / FRAMES_AVERAGED;
       long countedNanos =
           Stride.countedNanos(
               travelNanos,

@@ -38,6 +38,9 @@ record Load(
   private static final double LEAST_IDLE = Tunable.number("leastIdlePercent", 20) / 100;
   private static final double AMPLY_IDLE = LEAST_IDLE + 0.3;
 
+  /** A cover costs more than its owner's work, so neighbours can make up for few servers. */
+  private static final int SERVERS_PER_SLOW = 8;
+
   Load {
     slack = Objects.requireNonNullElse(slack, 0f);
   }
@@ -88,8 +91,8 @@ record Load(
   }
 
   /**
-   * The load of the slowest server that gets no {@link Relief}. A range may have many slow servers
-   * or none, so whoever asks the relays picks that server from among them all.
+   * The load of the slowest server that its neighbours cannot make up for. A range may have many
+   * slow servers or none, so whoever asks the relays picks that server from among them all.
    */
   static Load ofBottleneck(List<Load> peers, boolean fromRelays) {
     if (peers.isEmpty()) {
@@ -119,6 +122,6 @@ record Load(
 
   private static <T> T unrelieved(List<T> slowestFirst) {
     int count = slowestFirst.size();
-    return slowestFirst.get(Math.min((count - 1) / 2, Relief.few(count)));
+    return slowestFirst.get(Math.min((count - 1) / 2, Math.max(1, count / SERVERS_PER_SLOW)));
   }
 }

@@ -1,100 +1,101 @@
 package io.evenkeel.fanout;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /** How one server has done for a fan-out. Other threads may read stale figures. */
 final class Peer {
   /** A server's usual time is a moving average over about this many frames. */
   private static final int FRAMES_AVERAGED = 16;
 
-  /** Its rest rises by this with each overdue answer, and falls as much in 30 punctual ones. */
-  private static final double REST_STEP = 0.1;
+  /** What it said of itself is forgotten after this, as is a request that may be lost. */
+  private static final long REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long OVERDUE_REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long LOAD_REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A server with no work gets a frame this often, which shows when it has recovered. */
+  private static final long TRIAL_NANOS = Duration.ofMillis(300).toNanos();
 
-  /** A slow server that owes this many overdue answers sits out all that it may. */
-  private static final int OWED_FOR_FULL_REST = 3;
+  /** How long news of a server's queue lasts. */
+  private static final double FADING_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** {@code work} is in searches of its own shares. */
+  private record Request(long number, long sentAtNanos, double work) {}
 
   long asked;
   long overdue;
   long covered;
-
-  /** How many overdue requests it has yet to answer. */
-  int owed;
-
   double usualNanos;
 
-  /** It settles where the server is no longer overdue. */
-  private double rest;
-
-  /** The part of its recent answers that came well after their frame's median. */
-  private double behind;
-
-  /** How many of its last answers all did, which shows a lasting change sooner. */
-  private int behindInARow;
-
+  private final Deque<Request> unanswered = new ArrayDeque<>();
+  private long askedAtNanos;
   private Load load = Load.UNKNOWN;
   private long loadAtNanos;
-  private long overdueAtNanos;
-  private double framesOwed;
+  private long heldNanos;
+  private double lastPerSecond;
 
-  /**
-   * A cover costs a server less if it has a request of this frame already, and less again if that
-   * has a cover. For each, it counts as a third quicker.
-   */
-  int usualMillis(boolean isAsked, boolean isCovering) {
-    return (int) (usualNanos / 1e6 / (isAsked ? 1.5 : 1) / (isCovering ? 1.5 : 1));
+  /** Returns the request's number. */
+  long sent(double work, long nowNanos) {
+    forgetLost(nowNanos);
+    unanswered.add(new Request(++asked, nowNanos, work));
+    askedAtNanos = nowNanos;
+    return asked;
   }
 
-  /** Any server stalls now and then, and resting one that is mostly quick would gain nothing. */
-  void answered(long tookNanos, long medianNanos, boolean wasOverdue) {
-    usualNanos += (tookNanos - usualNanos) / FRAMES_AVERAGED;
-    boolean isBehind = medianNanos >= 0 && tookNanos > 1.25 * medianNanos;
-    behind += ((isBehind ? 1 : 0) - behind) / FRAMES_AVERAGED;
-    behindInARow = isBehind ? Math.min(behindInARow + 1, FRAMES_AVERAGED) : 0;
-
-    double step = wasOverdue && isMostlyBehind() ? REST_STEP : -REST_STEP / 30;
-    rest = Math.clamp(rest + step, 0, Relief.MOST_REST);
-  }
-
-  void becameOverdue(long nowNanos) {
-    overdue++;
-    owed++;
-    overdueAtNanos = nowNanos;
-  }
-
-  boolean isMostlyBehind() {
-    return behind > 2 / 3.0 || behindInARow >= FRAMES_AVERAGED / 2;
-  }
-
-  /**
-   * The part of all frames that it should sit out for being overdue again and again, or to work off
-   * its queue.
-   */
-  double restForLateness(long nowNanos) {
-    if (nowNanos - overdueAtNanos >= OVERDUE_REMEMBERED_NANOS) {
-      return 0;
+  /** A server takes requests in turn, so earlier ones are not in its queue either. */
+  void ended(long number) {
+    while (!unanswered.isEmpty() && unanswered.element().number <= number) {
+      unanswered.remove();
     }
-    double toCatchUp = behindInARow >= FRAMES_AVERAGED / 4 ? (double) owed / OWED_FOR_FULL_REST : 0;
-    return Math.min(Relief.MOST_REST, Math.max(toCatchUp, rest > 2 * REST_STEP ? rest : 0));
   }
 
-  void heard(Load newest, long nowNanos) {
-    load = newest;
+  private void forgetLost(long nowNanos) {
+    while (!unanswered.isEmpty()
+        && nowNanos - unanswered.element().sentAtNanos > REMEMBERED_NANOS) {
+      unanswered.remove();
+    }
+  }
+
+  /** The oldest request's age tells of other askers' work, and of a slowdown that is too new. */
+  double queuedNanos(long nowNanos, double capacity, long travelNanos) {
+    forgetLost(nowNanos);
+    double work = 0;
+    for (Request request : unanswered) {
+      work += request.work;
+    }
+    return unanswered.isEmpty()
+        ? 0
+        : Math.max(
+            work * 1e9 / capacity,
+            (double) (nowNanos - unanswered.element().sentAtNanos - travelNanos));
+  }
+
+  /** For how long it held the last request that it answered, and less as that news ages. */
+  double lastHeldNanos(long nowNanos) {
+    return heldNanos == 0 ? 0 : heldNanos * StrictMath.exp((loadAtNanos - nowNanos) / FADING_NANOS);
+  }
+
+  boolean isDueForTrial(long nowNanos) {
+    return unanswered.isEmpty() && nowNanos - askedAtNanos > TRIAL_NANOS;
+  }
+
+  void answered(long tookNanos) {
+    usualNanos += (tookNanos - usualNanos) / FRAMES_AVERAGED;
+  }
+
+  void heard(Protocol.Reply reply, double work, long nowNanos) {
+    lastPerSecond = reply.isRefusal() ? 0 : work * 1e9 / Math.max(1, reply.heldNanos());
+    load = reply.load();
+    heldNanos = reply.heldNanos();
     loadAtNanos = nowNanos;
   }
 
-  /** What it has lately said of itself, if anything. */
-  Load load(long nowNanos) {
-    return nowNanos - loadAtNanos < LOAD_REMEMBERED_NANOS ? load : Load.UNKNOWN;
-  }
-
-  /** Whether it sits out the next frame, so as to sit out that part of them at even intervals. */
-  boolean sitsOut(double part) {
-    framesOwed += part;
-    boolean due = framesOwed >= 1;
-    framesOwed -= due ? 1 : 0;
-    return due;
+  /**
+   * The searches a second that it has lately said it can answer, or else {@code usual}. That figure
+   * takes seconds to recover, so its last answer counts if that was quicker.
+   */
+  double capacity(long nowNanos, double usual) {
+    return load.isKnown() && nowNanos - loadAtNanos < REMEMBERED_NANOS
+        ? Math.max(load.capacity(), Math.min(lastPerSecond, usual))
+        : usual;
   }
 }

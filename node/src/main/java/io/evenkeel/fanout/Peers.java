@@ -7,15 +7,16 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.FailureDetector;
 import io.evenkeel.runtime.HedgeBudget;
-import io.evenkeel.runtime.HedgePolicy.Kind;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.PeerState;
 import io.evenkeel.runtime.WatchedClock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -23,6 +24,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Peers {
   /** A link that brings no reply for this long is forgotten. */
   private static final long FORGOTTEN_NANOS = Duration.ofMinutes(10).toNanos();
+
+  /** About how many times its own work an owner costs, if others answer for it. */
+  private static final int COVERS_COST = 2;
 
   /** What is kept about a server or a relay. */
   static final class Link {
@@ -58,10 +62,11 @@ final class Peers {
   /** The same, as far as it {@linkplain Stride#countedNanos counts} for the stride. */
   final RecentTime usualCounted;
 
-  final Rota rota = new Rota();
+  /** A moving average of the median request's {@linkplain FanOutTimes.Stage#TRAVEL travel}. */
+  long travelNanos;
 
-  /** {@link Load#busy} of the median peer. */
-  double medianBusy;
+  /** {@link Load#capacity} of the median peer. */
+  double medianCapacity = Load.UNKNOWN.capacity();
 
   final FanOutTimes times = new FanOutTimes();
 
@@ -129,7 +134,8 @@ final class Peers {
               .map(link -> link.load)
               .toList();
       credit.heard(Load.ofBottleneck(loads, fromRelays).among(mostOtherRouters));
-      medianBusy = loads.isEmpty() ? 0 : Load.median(loads, Load::busy);
+      medianCapacity =
+          loads.isEmpty() ? Load.UNKNOWN.capacity() : Load.median(loads, Load::capacity);
       budget.setSlack(credit.load().slack());
       if (lane == Lane.CHEAP) {
         calls.readHedges().setSlack(budget.slack());
@@ -143,10 +149,23 @@ final class Peers {
   }
 
   /** Whether a new request goes to others instead of that peer. */
-  boolean avoids(Kind kind, Address peer) {
+  boolean avoids(Address peer) {
     PeerState state = detector.stateOf(peer);
     return state != PeerState.HEALTHY
-        && timing.hedging().avoids(kind, state, quietNanos(peer), usualNanos, budget.funds());
+        && timing.hedging().avoids(state, quietNanos(peer), usualNanos, budget.funds());
+  }
+
+  /** Those of the owners that it {@link #avoids} in a frame of that weight, which it pays for. */
+  Set<Address> toAvoid(List<Integer> owners, double weight) {
+    Set<Address> avoided = new HashSet<>();
+    for (int owner : owners) {
+      Address address = address(owner);
+      if (avoids(address)) {
+        avoided.add(address);
+        budget.spend(hasStopped(address) ? 0 : COVERS_COST * weight);
+      }
+    }
+    return avoided;
   }
 
   boolean hasStopped(Address peer) {

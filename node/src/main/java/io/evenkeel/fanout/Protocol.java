@@ -26,9 +26,6 @@ final class Protocol {
   /** Asks a server for one answer over all the shares, whether it owns them or covers them. */
   record AskShares(Frame frame, Glossary.Known known, List<Share> shares, @Since(16) Hold hold)
       implements AskFrame, Message.OfListings {
-    /** About what covering costs, against a search of the server's own shares. */
-    private static final double COVER_WORK = 0.5;
-
     AskShares(Frame frame, Glossary.Known known, List<Share> shares, Hold hold) {
       this.frame = frame;
       this.known = known;
@@ -38,11 +35,7 @@ final class Protocol {
 
     /** What each of its searches costs that server, against one of its own shares alone. */
     double workFor(int server) {
-      int own = 0;
-      for (Share share : shares) {
-        own += share.owner() == server ? 1 : 0;
-      }
-      return (own > 0 ? 1 : 0) + (own < shares.size() ? COVER_WORK : 0);
+      return Forecast.workOf(server, shares);
     }
   }
 
@@ -73,7 +66,7 @@ final class Protocol {
    *
    * @param leftOut the shares that the answers leave out, which the asker may get elsewhere
    * @param newestMap the answering node's map version, from which the asker may catch up
-   * @param outlook a relay's, and otherwise null
+   * @param outlook that of a relay of level 16, and otherwise null
    * @param load how busy the server is in the frame's lane, or the relay's range
    * @param heldNanos for how long the answering node had the request
    * @param queueFull whether it is a refusal from a node whose queue has no room
@@ -103,17 +96,6 @@ final class Protocol {
         List<Share> leftOut,
         Coverage coverage,
         long newestMap,
-        Rota.@Nullable Outlook outlook) {
-      this(answers, glossary, leftOut, coverage, newestMap, outlook, null);
-    }
-
-    Reply(
-        byte[] answers,
-        Glossary.Supplement glossary,
-        List<Share> leftOut,
-        Coverage coverage,
-        long newestMap,
-        Rota.@Nullable Outlook outlook,
         @Nullable CriticalPath path) {
       this(
           answers,
@@ -121,7 +103,7 @@ final class Protocol {
           leftOut,
           coverage,
           newestMap,
-          outlook,
+          null,
           Load.UNKNOWN,
           0,
           false,

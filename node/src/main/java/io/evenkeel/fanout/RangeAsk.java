@@ -94,7 +94,7 @@ final class RangeAsk {
 
   private AskRange request(Frame frame, Glossary.Known known) {
     return new AskRange(
-        frame, known, range.duty().number(), range.first(), range.last(), range.covers());
+        frame, known, range.duty().number(), range.first(), range.last(), List.of());
   }
 
   private boolean isWorthTrying(Address relay) {
@@ -107,7 +107,7 @@ final class RangeAsk {
 
   private Address first() {
     List<Address> routers = range.duty().routers();
-    Address next = peers.avoids(Kind.RELAY, routers.getFirst()) ? next() : null;
+    Address next = peers.avoids(routers.getFirst()) ? next() : null;
     return next == null ? routers.getFirst() : next;
   }
 
@@ -157,9 +157,6 @@ final class RangeAsk {
   }
 
   private void ended(Exchange exchange, @Nullable Reply got) {
-    if (got != null && got.outlook() != null && exchange.equals(tried.getFirst())) {
-      peers.rota.heard(range.duty().number(), got.outlook());
-    }
     if (settled || gather.done) {
       return;
     }
@@ -197,7 +194,7 @@ final class RangeAsk {
       leftOut.addAll(settled ? List.of() : leftOutOfAnswer); // Settling hands them to the frame.
 
     } else {
-      leftOut.addAll(range.shares());
+      leftOut.addAll(range.owned());
     }
   }
 }

@@ -117,13 +117,12 @@ public final class Relay {
             ask.frame(),
             asOf,
             deadline,
-            (merged, places) ->
-                reply.complete(reply(ask, fanOut, merged, places, deadline.arrivedNanos)),
+            (merged, places) -> reply.complete(reply(ask, merged, places, deadline.arrivedNanos)),
             () -> reply.complete(mapWait.refusal())));
     return reply;
   }
 
-  private Reply reply(AskRange ask, FanOut fanOut, Merged merged, int[] places, long arrivedNanos) {
+  private Reply reply(AskRange ask, Merged merged, int[] places, long arrivedNanos) {
     byte[] all = merged.answers().bytes();
     int[] offsets = merged.offsets();
     var own = new ByteWriter(all.length);
@@ -137,7 +136,6 @@ public final class Relay {
         merged.leftOut(),
         merged.coverage(),
         mapWait.maps().current().version(),
-        fanOut.outlook(),
         merged.path().afterBatching(merged.leftAtNanos() - arrivedNanos));
   }
 }

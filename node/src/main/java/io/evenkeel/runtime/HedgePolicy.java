@@ -97,11 +97,15 @@ public record HedgePolicy(Allowance eager, Allowance thrifty, long stoppedNanos,
     return hedges ? Decision.HEDGE : Decision.OVERDUE;
   }
 
-  /** Whether a new request goes to others instead. A slow relay is mostly waiting for a server. */
-  public boolean avoids(Kind kind, PeerState peer, long quietNanos, long usualNanos, Funds funds) {
+  /** Whether a new request goes to others instead, whatever their queues. */
+  public boolean avoids(PeerState peer, long quietNanos, long usualNanos, Funds funds) {
     return hasStopped(peer, quietNanos, usualNanos)
-        || (peer.isAtLeast(kind == Kind.RELAY ? PeerState.SUSPECT : PeerState.SLOW)
-            && pays(funds, peer == PeerState.SUSPECT));
+        || (peer == PeerState.SUSPECT && pays(funds, true));
+  }
+
+  /** How much sooner others must be expected to answer a new request, for it to go to them. */
+  public long marginNanos(long usualNanos, boolean isEager) {
+    return (isEager ? eager : thrifty).nanos(usualNanos, 1) - usualNanos;
   }
 
   private static boolean pays(Funds funds, boolean urgent) {

@@ -223,7 +223,7 @@ class FanOutTest {
   }
 
   @Test
-  void aSlowServerIsHedgedWithinTheBudget() {
+  void aSlowServerIsCoveredOnceForEachSearch() {
     rig.searchTimes.put(3, Duration.ofMillis(300));
     int hedged = 0;
     for (int i = 0; i < 100; i++) {
@@ -233,10 +233,7 @@ class FanOutTest {
       rig.world.runFor(Duration.ofMillis(300)); // With a queue, it would be set aside instead.
     }
     assertThat(hedged).isEqualTo(100);
-    double seconds = rig.world.nowNanos() / 1e9;
-    assertThat((double) rig.secondPasses)
-        .as("2% of 1,200 requests, 4 a second, and the savings, at half the cost each")
-        .isLessThan(2 * (24 + 4 * seconds + 20));
+    assertThat(rig.covers).as("by four neighbours").isLessThanOrEqualTo(4 * 100);
   }
 
   @Test
@@ -256,8 +253,8 @@ class FanOutTest {
     rig.queueFrames(3, Duration.ofMillis(40));
     assertThat(slowestOfSteadySearches(1000)).isLessThan(Duration.ofMillis(80));
     assertThat(rig.framesQueued)
-        .as("of 100 that it has time for; it rests between them")
-        .isBetween(55, 80);
+        .as("of 100 that it has time for, only those that show whether it has recovered")
+        .isBetween(10, 25);
     assertThat(rig.secondPasses)
         .as("2% of the requests, at half the cost each")
         .isLessThanOrEqualTo(12 * 1000 / 25);

@@ -37,8 +37,8 @@ class HedgePolicyTest {
   void aFailureIsGotRoundWithNoFunds() {
     assertThat(policy.decide(search(30), PeerState.DOWN, Funds.NONE)).isEqualTo(HEDGE);
     assertThat(policy.decide(search(5), PeerState.LOST, Funds.NONE)).isEqualTo(FAIL_OVER);
-    assertThat(policy.avoids(Kind.SEARCH, PeerState.SLOW, 220, 10, Funds.NONE)).isFalse();
-    assertThat(policy.avoids(Kind.SEARCH, PeerState.SLOW, 221, 10, Funds.NONE)).isTrue();
+    assertThat(policy.avoids(PeerState.SLOW, 220, 10, Funds.NONE)).isFalse();
+    assertThat(policy.avoids(PeerState.SLOW, 221, 10, Funds.NONE)).isTrue();
   }
 
   @Test

@@ -58,6 +58,13 @@ final class ReadSender {
   /** The usual time is a moving average over about this many messages. */
   private static final int MESSAGES_AVERAGED = 64;
 
+  private static final int MESSAGES_AVERAGED_EACH = 4;
+
+  /**
+   * A server whose replies are slow gets reads again after this, which show if it has recovered.
+   */
+  private static final long TRIAL = 200 * Timing.MILLI;
+
   /** Slower replies come from some fault, and must not make the next fault harder to see. */
   private static final long SLOWEST_USUAL = 40 * Timing.MILLI;
 
@@ -65,6 +72,12 @@ final class ReadSender {
   private static final long HELD_ALLOWANCE = 250 * Timing.MILLI;
 
   private record Destination(int server, long indexId, Excerpts.Known excerpt, boolean bulky) {}
+
+  /** When a server last replied, and a moving average of how long its short replies take. */
+  private static final class Replies {
+    long lastNanos;
+    long usualNanos;
+  }
 
   /** A message that has no reply yet. */
   private static final class Sent {
@@ -107,8 +120,7 @@ final class ReadSender {
   /** The ids that every member has refused, which wait for the next sweep. */
   private final List<Lookup> postponed = new ArrayList<>();
 
-  /** By server, when it last replied. */
-  private final Map<Integer, Long> repliedNanos = new HashMap<>();
+  private final Map<Integer, Replies> replies = new HashMap<>();
 
   private long usualNanos;
   private long nextNumber;
@@ -259,7 +271,16 @@ final class ReadSender {
   }
 
   private boolean promising(ClusterMap map, Group group, int server) {
-    return map.serves(server, group) && detector.isHealthy(map.server(server).address());
+    return map.serves(server, group)
+        && detector.isHealthy(map.server(server).address())
+        && !isSlow(server);
+  }
+
+  private boolean isSlow(int server) {
+    Replies own = replies.get(server);
+    return own != null
+        && own.usualNanos > POLICY.eager().nanos(usualNanos, 1)
+        && loop.nowNanos() - own.lastNanos < TRIAL;
   }
 
   private void flush(ClusterMap map) {
@@ -301,13 +322,15 @@ final class ReadSender {
     if (message == null) {
       return;
     }
-    repliedNanos.put(message.to.server, loop.nowNanos());
+    Replies own = replies.computeIfAbsent(message.to.server, _ -> new Replies());
+    own.lastNanos = loop.nowNanos();
     if (message.debt != null) {
       message.debt.settle();
     }
     if (!message.to.bulky && !message.held()) {
       long tookNanos = Math.min(watched.nowNanos() - message.atNanos, SLOWEST_USUAL);
       usualNanos += (tookNanos - usualNanos) / MESSAGES_AVERAGED;
+      own.usualNanos += (tookNanos - own.usualNanos) / MESSAGES_AVERAGED_EACH;
     }
     if (!reply.held().isEmpty()) {
       List<Lookup> held = reply.held().stream().map(message.lookups::get).toList();
@@ -411,9 +434,9 @@ final class ReadSender {
   /** Whether some of its ids wait at a server that is answering others. */
   private boolean awaitsItsTurn(PendingRead read, long nowNanos) {
     for (Sent message : sent.values()) {
-      Long replied = repliedNanos.get(message.to.server);
+      Replies replied = replies.get(message.to.server);
       if (replied != null
-          && nowNanos - replied < read.deadline.patienceNanos / 2
+          && nowNanos - replied.lastNanos < read.deadline.patienceNanos / 2
           && !message.held()
           && message.lookups.stream()
               .anyMatch(each -> each.read.equals(read) && each.open() && !each.refused)) {
@@ -452,8 +475,9 @@ final class ReadSender {
     if (ageNanos < POLICY.eager().nanos(usualNanos, 1)) {
       return false;
     }
-    Long replied = repliedNanos.get(server);
-    long quietNanos = replied == null ? ageNanos : Math.min(ageNanos, loop.nowNanos() - replied);
+    Replies replied = replies.get(server);
+    long quietNanos =
+        replied == null ? ageNanos : Math.min(ageNanos, loop.nowNanos() - replied.lastNanos);
     boolean stuck = ageNanos >= POLICY.stuckNanos();
     var read = new Pending(Kind.READ, 1, ageNanos, quietNanos, usualNanos, true, stuck, false);
     Decision decision = POLICY.decide(read, detector.stateOf(address), budget.funds());

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slow and dead servers behind relays. */
-class RotaTest {
+class ForecastTest {
   private static final int RELAYED = 6;
   private static final int WITH_ROOTS = 16;
 
@@ -58,18 +58,18 @@ class RotaTest {
   }
 
   @Test
-  void aDeadServersCoversCostNoRequestsThoughSeveralRootsChooseThem() {
+  void aDeadServersCoversCostARequestForEachTrioThoughSeveralRootsAsk() {
     var rig = new FanOutRig(1, 36, WITH_ROOTS);
     rig.servers.get(3).crash(true);
-    assertCoversCostNoRequests(rig);
+    assertCoversCostThreeRequests(rig);
   }
 
   @Test
-  void norDoThoseOfAnEvictedServerThatAnswersPings() {
+  void soDoThoseOfAnEvictedServerThatAnswersPings() {
     ClusterMap map = FirstAssignment.example(36, 4 * 36, 3, 1);
     var servers = new ArrayList<>(map.servers());
     servers.set(3, map.server(3).withState(ServerInfo.State.DOWN));
-    assertCoversCostNoRequests(new FanOutRig(1, map.withServers(servers), WITH_ROOTS));
+    assertCoversCostThreeRequests(new FanOutRig(1, map.withServers(servers), WITH_ROOTS));
   }
 
   @ParameterizedTest
@@ -88,7 +88,20 @@ class RotaTest {
     assertThat(rig.covers).isEqualTo(3);
   }
 
-  private static void assertCoversCostNoRequests(FanOutRig rig) {
+  @Test
+  void serversThatAllHaveQueuesPassNoWorkToOtherRanges() {
+    var rig = new FanOutRig(1, 36, WITH_ROOTS);
+    IntStream.range(0, 36).forEach(id -> rig.queueFrames(id, Duration.ofMillis(30)));
+    List<FanOut> askers = rig.askers();
+    searchSteadily(rig, askers, 1000, rig::assertComplete);
+
+    rig.covers = 0;
+    searchSteadily(rig, askers, 500, rig::assertComplete);
+
+    assertThat(rig.covers).as("of about 1,000 requests").isLessThan(30);
+  }
+
+  private static void assertCoversCostThreeRequests(FanOutRig rig) {
     List<FanOut> askers = rig.askers();
     IntStream.range(0, 36).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(8)));
     searchSteadily(rig, askers, 300, rig::assertComplete);
@@ -97,10 +110,10 @@ class RotaTest {
     long before = rig.servers.stream().mapToLong(SimNode::messagesSent).sum();
     searchSteadily(rig, askers, 500, rig::assertComplete);
 
-    assertThat(rig.secondPasses).isZero();
+    assertThat(rig.secondPasses).isLessThan(3 * 110);
     assertThat(rig.servers.stream().mapToLong(SimNode::messagesSent).sum() - before)
         .as("a frame a tick")
-        .isLessThan(35 * 110);
+        .isLessThan((35 + 3) * 110);
   }
 
   @Test
