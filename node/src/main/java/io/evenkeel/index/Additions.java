@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import com.carrotsearch.hppc.LongHashSet;
 import io.evenkeel.runtime.Parallel;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
@@ -22,7 +23,7 @@ final class Additions {
   private final LocalIndex index;
   private final Analysis analysis;
   private final Map<Integer, List<Addition>> byShelf = new TreeMap<>();
-  private int listings;
+  private final LongHashSet idHashes = new LongHashSet();
   private long bytes;
 
   Additions(LocalIndex index, Analysis analysis) {
@@ -41,16 +42,24 @@ final class Additions {
         .computeIfAbsent(index.shelfOf(listing), _ -> new ArrayList<>())
         .add(new Addition(range, listing, firstSeqNo, shipped));
     bytes += listing.bytes();
-    if (++listings >= MOST_LISTINGS || bytes >= MOST_BYTES) {
+    idHashes.add(listing.hash());
+    if (idHashes.size() >= MOST_LISTINGS || bytes >= MOST_BYTES) {
+      flush();
+    }
+  }
+
+  /** Lets an id be removed from the index, by flushing if it may be waiting. */
+  void flushFor(Listing listing) throws IOException {
+    if (idHashes.contains(listing.hash())) {
       flush();
     }
   }
 
   void flush() throws IOException {
-    if (listings > 0) {
+    if (!idHashes.isEmpty()) {
       Parallel.forEach(byShelf.values(), this::addAll);
       byShelf.clear();
-      listings = 0;
+      idHashes.clear();
       bytes = 0;
     }
   }

@@ -158,13 +158,12 @@ final class StoreFollower implements AutoCloseable {
     Listing after = change.after();
     int range = Visibility.range(group, mark(group).depth());
     var taken = LocalIndex.Taken.NOTHING;
+    additions.flushFor(change.latest());
     Reconciliation scanning = reconciling.get(group);
     if (scanning != null) {
       scanning.skip(change.latest());
-      flush();
       index.remove(change.latest());
     } else if (before != null && !before.deleted()) {
-      flush();
       taken =
           index.take(
               before, change.isMove() && change.analysis().length == 0 && Intake.isSmall(before));

@@ -37,20 +37,39 @@ class ReconciliationTest {
         IntStream.range(0, IndexedServer.GROUPS).forEach(backlog::reset);
         // With the deadline always past, each call checks one listing.
         while (follower.reconcile(store.current(), () -> 0, 0)) {
-          Change change = write(store, random);
-          Listing after = change.latest();
-          backlog.add(
-              IndexedServer.groupOf(after.id()),
-              new LogPoint(1, after.seqNo()),
-              List.of(change),
-              0);
-          follower.apply(backlog.peek(), store.current());
+          apply(write(store, random), follower, store);
           follower.flush();
-          backlog.done();
         }
         assertAgrees(follower.snapshot(), store);
       }
     }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void writesOfOneIdThatAreIndexedTogetherKeepTheirOrder(long seed) throws IOException {
+    var random = new Random(seed);
+    var store = new IndexedServer(folder, Sample.MAPPINGS);
+    try (var follower =
+        new StoreFollower(
+            0, new LocalIndex(folder, new Edition(1, 0), 0, () -> {}, () -> 0), store, backlog)) {
+      IntStream.range(0, IndexedServer.GROUPS).forEach(backlog::reset);
+      follower.reconcile(store.current(), () -> 0, 1);
+      for (int i = 0; i < 10 * IDS; i++) {
+        apply(write(store, random), follower, store);
+      }
+      follower.flush();
+      assertAgrees(follower.snapshot(), store);
+    }
+  }
+
+  private void apply(Change change, StoreFollower follower, IndexedServer store)
+      throws IOException {
+    Listing after = change.latest();
+    backlog.add(
+        IndexedServer.groupOf(after.id()), new LogPoint(1, after.seqNo()), List.of(change), 0);
+    follower.apply(backlog.peek(), store.current());
+    backlog.done();
   }
 
   private static Change write(IndexedServer store, Random random) {
