@@ -1,4 +1,5 @@
 package io.evenkeel.store;
+import io.evenkeel.runtime.SystemThreads;
 
 import static java.util.Objects.requireNonNull;
 
@@ -39,7 +40,7 @@ public final class RocksDisk implements Disk {
 
   private static final Logger LOG = LoggerFactory.getLogger(RocksDisk.class);
 
-  private static final int SPARE_CORES = Runtime.getRuntime().availableProcessors() / 8;
+  private static final int SPARE_CORES = SystemThreads.CORES / 4;
 
   /** They have no lower priority, since a load takes every core and needs their work. */
   private final Workers helpers = new Workers("store-zstd", 1 + SPARE_CORES, Duration.ofSeconds(5));

@@ -28,6 +28,9 @@ final class AnalysisQueue {
   /** Words take more of the heap than sources, so analysis runs no further ahead of counting. */
   private static final long BYTES_AT_ONCE = 1 << 20;
 
+  /** Even with their analyses at hand, so many listings' words are better hashed off the loop. */
+  private static final int WORTH_A_THREAD = 64;
+
   /** A change, with one edition's words of each side that is live and may be served here. */
   record Worded(
       Change change, CountedEdition edition, @Nullable Words before, @Nullable Words after) {
@@ -82,7 +85,7 @@ final class AnalysisQueue {
     ArrayDeque<Part> queue = queues.get(part.indexId);
     if (queue != null) {
       queue.add(part);
-    } else if (part.words().anyMatch(Words::areCostly)) {
+    } else if (part.changes.size() >= WORTH_A_THREAD || part.words().anyMatch(Words::areCostly)) {
       analyse(part.indexId, new ArrayDeque<>(List.of(part)));
     } else {
       count(part);

@@ -113,8 +113,8 @@ public final class WordCounts implements Ledger.Counts {
       numbers[i] = numberOf(words[i], slots[i]);
     }
     group.lowBytes.reserve(rows.end());
-    for (int number : numbers) {
-      read += rows.total(number) + group.lowBytes.getByte(number);
+    for (int i = 0; i < words.length; i++) {
+      read += rows.total(numbers[i] & (slots[i] >> 31)) + group.lowBytes.getByte(numbers[i]);
     }
     prefetched = read;
     for (int i = 0; i < words.length; i++) {

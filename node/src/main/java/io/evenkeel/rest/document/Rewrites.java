@@ -1,4 +1,10 @@
 package io.evenkeel.rest.document;
+import java.util.stream.Stream;
+import io.evenkeel.runtime.Parallel;
+import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.io.IOException;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -56,6 +62,8 @@ public record Rewrites(
    * Any listing may be as large as a listing can be, so few are read until their sizes are known.
    */
   private static final int FIRST_READ = 8;
+
+  private static final int MOST_BYTES_SIDE_BY_SIDE = 32 << 10;
 
   /** What became of one listing: an error, or else OpenSearch's word for what was done. */
   public record Result(@Nullable ApiException error, String done) {
@@ -135,9 +143,11 @@ public record Rewrites(
       Predicate<Listing> matches,
       Map<Integer, Stamps> starts,
       Function<Listing, @Nullable Action> change) {
+    Set<String> matching = ConcurrentHashMap.newKeySet();
     return withSources(
         found,
         index,
+        read -> matchSideBySide(read, matches, matching),
         (hit, stored) -> {
           if (stored == null) {
             throw conflict(hit, Versions.DELETED);
@@ -160,7 +170,7 @@ public record Rewrites(
           if (touched || stored.seqNo() != hit.seqNo()) {
             throw conflict(hit, Versions.WRITTEN_LATER);
           }
-          if (!matches.test(stored)) {
+          if (!matching.remove(stored.id()) && !matches.test(stored)) {
             LOG.warn(
                 "A write by query spared a hit that does not match: the search index of [{}] may be damaged on server {}",
                 index.name(),
@@ -171,11 +181,34 @@ public record Rewrites(
         });
   }
 
+  /**
+   * Notes those that match, on the idle cores. It leaves the others to be tested in their turn, as
+   * it does any that is large, has a newer mapping or fails.
+   */
+  private void matchSideBySide(
+      Stream<ReadResult> read, Predicate<Listing> matches, Set<String> matching) {
+    try {
+      Parallel.forEach(
+          read.toList(),
+          each -> {
+            if (each instanceof ReadResult.Found(Listing stored)
+                && stored.bytes() <= MOST_BYTES_SIDE_BY_SIDE
+                && stored.mappingVersion() <= index.info().mappingVersion()
+                && matches.test(stored)) {
+              matching.add(stored.id());
+            }
+          });
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("A listing is left to be matched in its turn", e);
+    }
+  }
+
   /** Writes each listing again as it is, if it is still the version that was found. */
   public Map<String, Result> index(List<Listing> found) {
     return withSources(
         found,
         index,
+        _ -> {},
         (hit, stored) -> {
           if (stored == null) {
             throw conflict(hit, Versions.DELETED);
@@ -192,6 +225,7 @@ public record Rewrites(
     return withSources(
         found,
         target,
+        _ -> {},
         (hit, stored) ->
             (stored == null || (stored.seqNo() != hit.seqNo() && !matches.test(stored)))
                 ? null
@@ -203,7 +237,7 @@ public record Rewrites(
   }
 
   /** It reads the sources a part at a time, so that they are never all in memory. */
-  private Map<String, Result> withSources(List<Listing> found, OpenIndex target, Rewrite rewrite) {
+  private Map<String, Result> withSources(List<Listing> found, OpenIndex target, Consumer<Stream<ReadResult>> ahead, Rewrite rewrite) {
     var results = new HashMap<String, Result>();
     var actions = new ArrayList<Action>();
     long heldBytes = 0;
@@ -224,6 +258,7 @@ public record Rewrites(
       }
       stalled = read.contains(ReadResult.UNCONFIRMED);
       UnaryOperator<ReadResult> shown = ReadEndpoints.shownIn(indexes, index);
+      ahead.accept(read.stream().map(shown));
       for (int i = 0; i < part.size(); i++) {
         try {
           Listing listing = current(part.get(i).id(), shown.apply(stored.join().get(i)));
