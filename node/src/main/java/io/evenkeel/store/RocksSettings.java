@@ -1,4 +1,5 @@
 package io.evenkeel.store;
+import com.github.luben.zstd.util.Native;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -92,7 +93,7 @@ public final class RocksSettings implements AutoCloseable {
   }
 
   /**
-   * Loads the library from a folder that is deleted at once. RocksDB's own way deletes its copy
+   * Loads the library, and zstd's, from a folder that is deleted at once. RocksDB's own way deletes its copy
    * only at a clean exit, which leaves 17 MB behind for each killed process.
    *
    * @param fallback where to make that folder if the temporary one will not do
@@ -105,6 +106,7 @@ public final class RocksSettings implements AutoCloseable {
     try {
       NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
       RocksDB.loadLibrary();
+      Native.load(folder.toFile()); // At the first write, the disk might be full.
       startThreads();
       loaded = true;
     } catch (UnsatisfiedLinkError e) {

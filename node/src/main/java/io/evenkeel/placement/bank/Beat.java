@@ -79,8 +79,8 @@ public final class Beat {
    * bank takes a bounded part of a core and of the network.
    */
   static long quickFor(Outlook outlook, int words, int changed) {
-    return outlook.gapFrom(
-        outlook.leastGapNanos() + QUICK * (words / 32 + Math.min(changed, 16_000)) / 1_000);
+    long least = outlook.leastGapNanos();
+    return outlook.gapFrom(least + least * (words / 32 + Math.min(changed, 16_000)) / 1_000);
   }
 
   /**
