@@ -38,6 +38,19 @@ The last steps probably fall because the clients' bulks come to wait on the slow
 On twelve quick servers, the first 5 s went from 95, 212 and 332 to 150, 310 and 393, against hashing's 900. So **a first load is still slower than hashing**. These runs had at most 288 servers.
 On 48 servers, 20,000 near-copies took 4.8 s before and after.
 
+## Quicker beats in a small cluster
+
+On three warm servers, nearly every wait of a first load was for a turn, and not for room. Statements and rounds were at least 20 ms apart, and a listing stayed in the window for 20 ms after its commit, as suits a root that hears 2,000 servers.
+Those gaps are now 0.4 ms for each server, from 5 to 20 ms. The root names the gap, since a branch knows only its own servers. From 50 servers on nothing changes.
+
+| Twelve simulated servers, new listings a second | Before | After | Hashing |
+|---|---|---|---|
+| The first second, and the next | 5,268; 8,517 | 8,771; 15,169 | 35,801; 29,831 |
+| Starved, in steps of 3 s | 3,204; 4,798; 3,966 | 3,107; 4,624; 4,070 | |
+
+In the second step the root's server has its core full. A window of 6%, reports three times as often, or a shorter rest for tellers each added 5% or less, and were not kept.
+On three real servers with four shared cores, 6,000 listings took 4.4 s before, 3.8 s with such gaps, and 2.1 s with hashing. The cores were then full. A window of 8% took 4.0 to 4.8 s, with nearly half of the claims refused.
+
 ## What failed
 
 | Try | Result |

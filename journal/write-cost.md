@@ -236,3 +236,43 @@ Three warm servers took 300,000 listings at 2,215 a second, on three cores that 
 | Compilers | 6 |
 
 Checkpoints were 2 of the indexer's 15, and now rest in a load. A listing's words are looked up in the steered list about nine times, which is 6% in all.
+
+## Counting once, and a quicker bank
+
+Three servers, a router and `bench` shared four cores of a machine with a load average of 40 to 80. Each figure is one run of 200,000 listings, in µs a listing over all copies, and may be off by a fifth.
+
+| Threads | Before | With [zstd](source-compression.md) | With the changes below |
+|---|--:|--:|--:|
+| Word counts and claims | 146 | 159 | 134 |
+| Store, flush and compaction | 175 | 220 | 199 |
+| Replication loop; network | 83; 81 | 91; 86 | 85; 83 |
+| Indexer and folds | 368 | 305 | 299 |
+| Compilers, which are about 60 s however large the load | 272 | 326 | 296 |
+| Router | 173 | 178 | 177 |
+| **All** | **1,426** | **1,565** | **1,453** |
+
+So **the target of 500 is missed**, and compression has taken what the rest gave. The index was being changed at the same time.
+
+| Change | Its part of the counting thread's samples before |
+|---|--:|
+| A write that was granted just what it changed has used no lent room, so the loans are not checked for it | 15% |
+| A held claim keeps its words' slots | 5% |
+| A bound on what is held of any unlisted word spares most look-ups of those | 7% |
+| An entry of 64 listings or more has its words hashed off the loop. That saves no CPU, but the loop is a large server's limit. | 7% |
+
+| Not built | Why |
+|---|---|
+| One claim for a batch, which takes a unit of every word's room for each listing | With 66,000 listings, the rarest tracked words have room for some tens more, and a load has thousands in flight. It would begin to pay at about a million listings a server. |
+| Applying without RocksDB's log | A copy is now 1.3 KB, written twice to that log and at most twice to files. Flushes and compactions are 22 µs a listing. |
+| A write-ahead log that is written out in advance | It would halve the cost of a sync, but changes what the checks for damage and for a full disk rest on. |
+
+At 20 writes a second, a server that had been up for five minutes used 25% of a core over 26 s, of which 6 were the compilers, 6.2 the store's threads and 3.9 the network's. Idle, it used 2.2% without the compilers. **The targets of 10% and 1.5% are not shown to be met.**
+The store's threads wake nine times for each copy, mostly inside the two syncs.
+
+### A delete by query
+
+Deleting about 1,400 listings took 3.5 s the first time, when none of its code was compiled. Later ones took 0.7 to 1.1 s, or 1.5 to 2.2 s for an employer's, whose own words fall to nothing: their caps come down by a fifth in each two trips through the bank.
+A server's statement followed its last by 20 ms and as much again for each 1,000 changed words, so a hop took about 100 ms.
+
+Those gaps now [scale with the cluster](pacing-a-first-load.md#quicker-beats-in-a-small-cluster), and the router matches the stored listings on all its idle cores. Warm runs then took 0.5 to 0.9 s, and 0.8 to 1.0 s for employers of 800 to 1,000. OpenSearch takes 0.18 s.
+What is left is about 700 µs of the servers' CPU and 200 of the router's for each listing, which is analysed up to three times: to match it, to count it and for the statistics.

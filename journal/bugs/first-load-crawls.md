@@ -14,7 +14,7 @@ The scale simulator, with 100 bulks in flight, fell from 40,000 listings a secon
 |---|---|
 | The steward compared sums 100 ms apart, which move in steps. It took rising words for stuck ones, and forced moves for hundreds. Those moves took the room that the load needed. | Fixed. It compares over 1.5 to 3 s, and a rising word's patience does not run. |
 | A listing that had moved counted twice on its new server, by its claim and by its count, until the move had passed. Words then showed 42 against a limit of 41, and 62 of them were excused, with caps from 46. That began 18 s before the first high reading, so both were probably real. | Fixed. The claim ends when the listing is counted. |
-| A leader may have only 4% of a server's listings in flight, so a small index grows by at most that much for each trip through the bank. Trips are slow on cold, busy servers. | Open. The bound needs it. Trips are kept shorter by sending less when they are slow. |
+| A leader may have only 4% of a server's listings in flight, so a small index grows by at most that much for each trip through the bank. Trips are slow on cold, busy servers. | Open. The bound needs it. Trips are kept shorter by sending less when they are slow, and [more in a small cluster](../pacing-a-first-load.md#quicker-beats-in-a-small-cluster). |
 | On slow servers the load outran the caps until nearly every claim was refused. Every word of a tiny index also passed for a riser, which filled the root. | [Fixed](../pacing-a-first-load.md) in the simulator |
 | On 2,000 servers, flapping servers kept the bank from raising caps, and renewals used up a slow leader's time. | [Fixed](../the-run-for-width.md#why-the-load-gave-up), but not yet seen on machines |
 | With 600,000 listings in flight, each leader had some 1,400 parts waiting, and routers renew each every 0.8 s. The replication loop took 23% of a server's CPU. | Fixed by the waitlist. |

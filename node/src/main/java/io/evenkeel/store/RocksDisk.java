@@ -1,10 +1,10 @@
 package io.evenkeel.store;
-import io.evenkeel.runtime.SystemThreads;
 
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DurableFiles;
+import io.evenkeel.runtime.SystemThreads;
 import io.evenkeel.runtime.Workers;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;

@@ -1,9 +1,9 @@
 package io.evenkeel.store;
-import com.github.luben.zstd.util.Native;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.github.luben.zstd.util.Native;
 import io.evenkeel.runtime.Background;
 import io.evenkeel.runtime.NativeFolder;
 import java.io.IOException;
@@ -93,8 +93,8 @@ public final class RocksSettings implements AutoCloseable {
   }
 
   /**
-   * Loads the library, and zstd's, from a folder that is deleted at once. RocksDB's own way deletes its copy
-   * only at a clean exit, which leaves 17 MB behind for each killed process.
+   * Loads the library, and zstd's, from a folder that is deleted at once. RocksDB's own way deletes
+   * its copy only at a clean exit, which leaves 17 MB behind for each killed process.
    *
    * @param fallback where to make that folder if the temporary one will not do
    */

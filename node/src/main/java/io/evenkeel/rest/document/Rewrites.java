@@ -1,10 +1,4 @@
 package io.evenkeel.rest.document;
-import java.util.stream.Stream;
-import io.evenkeel.runtime.Parallel;
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.io.IOException;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -23,10 +17,12 @@ import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Parallel;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Stamps;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,10 +30,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -237,7 +237,8 @@ public record Rewrites(
   }
 
   /** It reads the sources a part at a time, so that they are never all in memory. */
-  private Map<String, Result> withSources(List<Listing> found, OpenIndex target, Consumer<Stream<ReadResult>> ahead, Rewrite rewrite) {
+  private Map<String, Result> withSources(
+      List<Listing> found, OpenIndex target, Consumer<Stream<ReadResult>> ahead, Rewrite rewrite) {
     var results = new HashMap<String, Result>();
     var actions = new ArrayList<Action>();
     long heldBytes = 0;
