@@ -63,3 +63,13 @@ In `BusyIdTest`, 200 routers send 3,000 edits in 3 s, and a claim takes 4 ms. Th
 | With external versions, 1 ms apart. The rest conflict. | 575 | 1,363 |
 
 An edit cannot ride with one that was sent before it reached the leader, since that one's client may have hung up and made it. That is most of what is left.
+
+## A queue in one router
+
+On real processes the claims were not the limit. With three routers, `bench --workload busy-id` fell further and further behind. Each edit is 8 KB with its analysis, so a part holds 48, and a router sends one part at a time.
+On starved cores that was ten parts a second.
+
+Edits that do not fit in the part, and that a later one of the same convoy replaces, are now not sent (`Surplus`). They are superseded, and so get no version. Sending them without their sources would keep the versions, but a leader could then be left with nothing to store if it refused the last.
+The same rule turns a 429 into a 200 when a new leader refuses a late edit, and stores a later one of the same convoy. With no such edit, the 429 stays.
+
+Three servers, three routers and `bench` shared four cores of a machine at a load average of 60, and the machines were restarted in turn meanwhile. Write p99 was 27 s before, and 1.4 s with the first of those two changes, in one run each.

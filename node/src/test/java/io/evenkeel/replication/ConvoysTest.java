@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,54 @@ class ConvoysTest {
     assertThat(edits.stream().map(edit -> written(edit.join()).version()))
         .containsExactlyElementsOf(LongStream.rangeClosed(2, 401).boxed().toList());
     assertThat(rig.get("a")).isEqualTo("v399");
+  }
+
+  @Test
+  void aQueueThatFillsManyPartsTakesOneAndItsOldestEditsAreSuperseded() {
+    long before = rig.entries();
+    String padding = "x".repeat(8_000);
+    var edits = IntStream.range(0, 2_000).mapToObj(number -> nextEdit(padding + number)).toList();
+    edits.forEach(rig::await);
+
+    assertThat(rig.entries() - before).as("the first write's, and the convoy's").isEqualTo(2);
+    long last = written(edits.getLast().join()).version();
+    assertThat(edits.subList(1, 1_900))
+        .allMatch(edit -> Rig.superseded(edit.join()).version() == last);
+    edits.subList(1_970, 2_000).forEach(edit -> written(edit.join()));
+    assertThat(rig.get("a")).isEqualTo(padding + 1_999);
+  }
+
+  @Test
+  void noEditIsSupersededByOneWhoseClientLeavesOrPastOneThatDependsOnIt() {
+    impatient = Permit.State.SUSPENDED;
+    String large = "x".repeat(300_000);
+    var _ = edit("under way");
+    var beforeDelete = nextEdit(large + 1);
+    var delete = rig.send(arrived(WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE)));
+    var kept = nextEdit(large + 2);
+    var givenUp = rig.router.write(List.of(arrived(rig.op("a", large + 3))), () -> impatient);
+    rig.run(0.5);
+    impatient = Permit.State.ENDED;
+
+    assertThat(status(rig.await(givenUp).getFirst())).isEqualTo(503);
+    assertThat(Stream.of(beforeDelete, delete, kept).map(it -> written(rig.await(it)).version()))
+        .containsExactly(3L, 4L, 5L);
+    assertThat(rig.get("a")).isEqualTo(large + 2);
+  }
+
+  @Test
+  void aLateEditThatANewLeaderRefusesIsSupersededByALaterOneOfItsConvoy() {
+    WriteOp late = arrived(rig.op("a", "late"));
+    rig.run(0.3);
+    var request = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), true);
+    rig.await(rig.otherRouter.write(List.of(rig.op("a", "passed").arrived(request))));
+    rig.kill(rig.leader());
+    var _ = rig.send(late); // So that the next two wait together.
+
+    var refusable = rig.send(late);
+    written(rig.await(edit("later")));
+
+    superseded(rig.await(refusable));
   }
 
   @Test
@@ -143,6 +192,13 @@ class ConvoysTest {
 
   private WriteOp arrived(WriteOp op) {
     return op.arrived(new WriteOp.Arrival(rig.nowNanos(rig.router), true));
+  }
+
+  /** Of a request of its own, which its time of arrival tells from the next. */
+  private CompletableFuture<WriteResult> nextEdit(String text) {
+    var result = edit(text);
+    rig.run(0.000_001);
+    return result;
   }
 
   private CompletableFuture<WriteResult> edit(String text) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts one call's writes into parts by group, and sends each group's parts one after another. */
 final class Bulk {
-  private static final long PART_BYTES = 384 << 10;
+  static final long PART_BYTES = 384 << 10;
 
   /** A leader may take only the start of a part, and is then sent no more than it may take next. */
   private static final int LEAST_WRITES = 64;

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,17 +115,45 @@ final class Convoys {
         over.complete(true);
         return;
       }
-      Bulk.sendNow(sender, riders.stream().map(Rider::op).toList(), this)
-          .thenAccept(this::answered);
+      Map<Integer, Integer> surplus = surplusOf(Bulk.PART_BYTES);
+      List<Integer> sent =
+          IntStream.range(0, riders.size()).filter(at -> !surplus.containsKey(at)).boxed().toList();
+      Bulk.sendNow(sender, sent.stream().map(at -> riders.get(at).op).toList(), this)
+          .thenAccept(results -> answered(sent, results, surplus));
     }
 
-    private void answered(List<WriteResult> results) {
+    private Map<Integer, Integer> surplusOf(long roomBytes) {
+      return Surplus.among(riders.stream().map(Rider::op).toList(), roomBytes);
+    }
+
+    private void answered(
+        List<Integer> sent, List<WriteResult> results, Map<Integer, Integer> surplus) {
+      var all = new WriteResult[riders.size()];
       for (int i = 0; i < results.size(); i++) {
-        if (!results.get(i).equals(WriteErrors.unwanted())) {
-          riders.get(i).done.complete(results.get(i));
+        all[sent.get(i)] = results.get(i);
+      }
+      surplus.forEach((at, last) -> all[at] = Surplus.resultAfter(all[last], group));
+      if (results.contains(WriteErrors.LATE)) {
+        supersedeLate(all);
+      }
+      for (int at = 0; at < all.length; at++) {
+        if (!all[at].equals(WriteErrors.unwanted())) {
+          riders.get(at).done.complete(all[at]);
         }
       }
       send();
+    }
+
+    /** A leader refuses a late edit before it has seen the later one, as a new leader must. */
+    private void supersedeLate(WriteResult[] results) {
+      surplusOf(0)
+          .forEach(
+              (at, last) -> {
+                if (results[at].equals(WriteErrors.LATE)
+                    && results[last] instanceof WriteResult.Written stored) {
+                  results[at] = Surplus.resultAfter(stored, group);
+                }
+              });
     }
   }
 }
