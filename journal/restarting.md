@@ -149,6 +149,23 @@ So the start is an overload, and the queue that it leaves takes seconds to drain
 
 `bench` on a single core is no judge of this: its own compiling gave a warm cluster a p99 of 2 s. The figures for p99 come from a minimal client that replayed its searches.
 
+## Every member did the same group first
+
+When all servers started together, each compared its groups in the order of their numbers. So the last group had no copy until some server had done all of its work.
+Each now begins with the groups that have the fewest running copies, and among those with the ones of which it is the first member. A server's own rehearsal ends if its groups lack copies, and a router's waits until every group takes writes.
+
+Four servers of 75,000 listings shared four cores, at a load average of 40 before and 70 after. Each figure is one run, in seconds from `up`.
+
+| | Before | After | After, with every index rebuilt |
+|---|--:|--:|--:|
+| First group has a copy | 11 | 13 | 20 |
+| Complete answers | 17 | 19 | 41 |
+| Every group takes writes | 27 | 23 | 65 |
+| Green | 39 | 45 | 106 |
+
+**So no gain is shown for complete answers, and the goal of 15 s is missed.** Before, two of the four servers were twice as quick as the others, and had every group between them.
+Of the 19 s, starting Java and opening the store took 6.5, and unpacking the bases 6, before any group was compared. A fifth of the unpacking went on reading the memory figures for each block.
+
 ## The steps of a start
 
 | Step | What happens |

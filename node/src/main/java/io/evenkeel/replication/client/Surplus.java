@@ -1,5 +1,7 @@
 package io.evenkeel.replication.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Versions;
@@ -59,10 +61,9 @@ final class Surplus {
   }
 
   private static boolean surelyCameFirst(WriteOp op, WriteOp other) {
-    return op.arrival() instanceof WriteOp.Arrival own
-        && other.arrival() instanceof WriteOp.Arrival later
-        && own.doubtNanos() instanceof Long doubt
-        && later.earliestNanos() - own.nanos() >= doubt;
+    WriteOp.Arrival own = requireNonNull(op.arrival());
+    Long doubt = own.doubtNanos();
+    return doubt != null && requireNonNull(other.arrival()).earliestNanos() - own.nanos() >= doubt;
   }
 
   /** What becomes of one, given what became of its replacement. */
