@@ -33,4 +33,4 @@ at 1.19x when it became tracked at a mean of 61, and at most 1.21x from then on.
 
 ## Left
 
-A word that really is hot still starts the same reading of the store. Its listings should come from the index's postings. Pacing the reading by the machine's idle time was tried, and failed: it left a worst second of 549 ms.
+A word that really is hot still started the same reading of the store, until its listings [came from the postings](moves-from-postings.md). Pacing the reading by the machine's idle time was tried, and failed: it left a worst second of 549 ms.
