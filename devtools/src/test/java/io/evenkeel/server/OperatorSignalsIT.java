@@ -45,15 +45,18 @@ class OperatorSignalsIT {
   }
 
   @Test
-  void healthIsYellowUntilAReplacedServerIsDeclaredLost() {
+  void healthIsYellowUntilADeadServerIsReplacedAndThenItIsRetiredAndNotLost() {
     try (TestCluster cluster = TestCluster.start(4, 1)) {
       killAndAwaitDown(cluster, "server-3");
-      assertThat(
-              Wait.until(
-                  LONG.multipliedBy(2),
-                  () -> copies(cluster) == 3 && health(cluster).path("problems").size() == 1))
-          .isTrue();
       assertThat(health(cluster).path("status").asText()).isEqualTo("yellow");
+
+      cluster.local().awaitHealth("green", LONG.multipliedBy(2));
+
+      assertThat(copies(cluster)).isEqualTo(3);
+      assertThat(cluster.send("GET", "/_evenkeel/status", "").json().path("servers"))
+          .filteredOn(server -> server.path("retired").asBoolean())
+          .map(server -> server.path("name").asText() + " " + server.path("state").asText())
+          .containsExactly("server-3 down");
 
       cluster.send("POST", "/_evenkeel/lost/server-3", "").orThrow();
       cluster.local().awaitHealth("green", LONG);
