@@ -24,7 +24,7 @@ Which methods suffer changes from run to run.
 checks either, so nothing was lost in safety. What stands in for them is that a file is read only after its checksum has passed, and only while it is held.
 
 With `-ea`, as in every test's own JVM, each access through `Memory` is also checked against the live blocks in `Extents`. That finds a read past a base or a delta, or after it is freed, but not one that strays within it.
-Vectors' loads are not checked. `KernelAgreementTest` took 43 s without the checks and about 40 s with them, once each.
+Vectors' loads go through the same check, and none was found out of bounds. `KernelAgreementTest` took 43 s without the checks and about 40 s with them, once each.
 
 Folding gained nothing (296 against 288 µs a listing).
 
