@@ -113,6 +113,8 @@ final class Exchange {
       peers.detector.heard(to);
       travelNanos = peers.loop.nowNanos() - leftAtNanos - got.heldNanos();
       peers.times.took(Stage.TRAVEL, travelNanos);
+      boolean delayed = travelNanos > peers.timing.hedging().eager().nanos(peers.travelNanos, 1);
+      link.delayedInARow = delayed ? link.delayedInARow + 1 : 0;
       peers.heard(link, regular ? got.load() : Load.UNKNOWN);
     } else if (failure != null
         && Futures.cause(failure) instanceof CallException call

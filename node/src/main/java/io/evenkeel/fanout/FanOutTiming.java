@@ -6,10 +6,13 @@ import io.evenkeel.runtime.Tunable;
 /**
  * The times that a search's frame waits by.
  *
+ * @param rootGapNanos the least time between the frames of a router that sends to a root at once.
+ *     With 0 it keeps to the tick
  * @param rootLeadNanos how long before a tick a router sends to a root at the latest
  * @param relayLeadNanos the same for a node that sends to relays. A frame that comes after the tick
  *     waits for the next
  * @param quietNanos a relay replies on every tick, and is pinged once it is this much later
+ * @param congestedNanos for how long a relay is passed over once its replies keep coming late
  * @param strideNanos frames are sent on every second tick once servers take twice this over one,
  *     and on every fourth from four times
  * @param retryNanos the pause before shares that nobody could answer are asked for again
@@ -20,6 +23,7 @@ record FanOutTiming(
     long rootLeadNanos,
     long relayLeadNanos,
     long quietNanos,
+    long congestedNanos,
     long strideNanos,
     long retryNanos) {
   /** The defaults, unless system properties change them. */
@@ -30,6 +34,7 @@ record FanOutTiming(
           Tunable.nanos("rootLead", 11.5),
           Tunable.nanos("relayLead", 7),
           Tunable.nanos("quiet", 2),
+          Tunable.nanos("congested", 500),
           Tunable.nanos("stride", 10),
           Tunable.nanos("retry", 50));
 }

@@ -32,6 +32,9 @@ final class Peers {
   static final class Link {
     long heardAtNanos;
 
+    /** How many of its last replies all travelled for far longer than the median one. */
+    int delayedInARow;
+
     private Load load = Load.UNKNOWN;
     private long loadAtNanos;
 

@@ -1,5 +1,7 @@
 package io.evenkeel.fanout;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.evenkeel.fanout.FanOutTimes.Event;
 import io.evenkeel.fanout.Protocol.AskRange;
 import io.evenkeel.fanout.Protocol.Reply;
@@ -31,6 +33,9 @@ final class RangeAsk {
    */
   private static final int TRIAL_COST = 40;
 
+  /** So many delayed replies in a row are more than one stall causes. */
+  private static final int CONGESTED_AFTER = 6;
+
   private final Gather gather;
   private final Peers peers;
   private final ScopeCutter.Range range;
@@ -56,7 +61,9 @@ final class RangeAsk {
     if (!relay.equals(onDuty)) {
       peers.times.count(Event.SPARES, 1);
       peers.budget.spend(
-          peers.hasStopped(onDuty) ? 0 : peers.detector.isHealthy(onDuty) ? TRIAL_COST : COST);
+          peers.hasStopped(onDuty) || isCongested(onDuty)
+              ? 0
+              : peers.detector.isHealthy(onDuty) ? TRIAL_COST : COST);
     }
     var exchange = new Exchange(gather, relay);
     tried.add(exchange);
@@ -107,8 +114,20 @@ final class RangeAsk {
 
   private Address first() {
     List<Address> routers = range.duty().routers();
-    Address next = peers.avoids(routers.getFirst()) ? next() : null;
-    return next == null ? routers.getFirst() : next;
+    Address onDuty = routers.getFirst();
+    if (peers.avoids(onDuty)) {
+      return requireNonNullElse(next(), onDuty);
+    }
+    return routers.stream()
+        .filter(each -> !isCongested(each) && (each.equals(onDuty) || isWorthTrying(each)))
+        .findFirst()
+        .orElse(onDuty);
+  }
+
+  /** Whether its machine has been short of time for a spell. It is tried again after a while. */
+  private boolean isCongested(Address relay) {
+    return peers.link(relay).delayedInARow >= CONGESTED_AFTER
+        && peers.quietNanos(relay) < peers.timing.congestedNanos();
   }
 
   /** Whom to ask next, or null if nobody would do better than those that have been asked. */

@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import io.evenkeel.map.RouterRoster;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Tunable;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,7 +33,7 @@ public final class Topology {
   private static final int DIRECT_ROUTERS = 4;
 
   /** A relay judges a server by its range's median, so a range should span several machines. */
-  private static final int LEAST_RANGE = 12;
+  private static final int LEAST_RANGE = Math.max(1, (int) Tunable.number("rangeServers", 12));
 
   private static final int ROUTERS_PER_ROOT = 8;
 
