@@ -30,7 +30,9 @@ record FanOutTiming(
   static final FanOutTiming CONFIGURED =
       new FanOutTiming(
           HedgePolicy.CONFIGURED,
-          Tunable.nanos("rootGap", 2.5),
+          // Off. At 2.5 it saves 2 ms at the median, but roots get up to four times the frames, and
+          // under load p99 rose. It suits roots with CPU to spare: see journal/hedging.md.
+          Tunable.nanos("rootGap", 0),
           Tunable.nanos("rootLead", 11.5),
           Tunable.nanos("relayLead", 7),
           Tunable.nanos("quiet", 2),

@@ -81,7 +81,7 @@ final class Pace {
   /** The wait of a router that asks that many servers itself, as the other routers do. */
   synchronized long untilGapEnds(long nowNanos, Load load, int servers) {
     int routers = load.others().routers() + 1;
-    double busy = Math.min(1.0, load.busyThreads());
+    double busy = Math.min(1.0, load.busy());
     double byLoad = busy * Tick.NANOS * Math.max(routers, busy * TICKS_WHEN_SATURATED);
     byLoad = Math.max(byLoad, Stride.gapNanos(stride, load.capacity()));
     long gapNanos =
