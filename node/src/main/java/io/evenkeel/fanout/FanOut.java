@@ -32,6 +32,7 @@ public final class FanOut {
   /** A plan or an answer counts against the router's memory past this size. */
   private static final int LARGE_BYTES = 64 << 10;
 
+  private static final int LEAST_FULL_JOBS = 16;
   private static final long NO_TICK = Long.MIN_VALUE;
 
   enum Role {
@@ -246,12 +247,23 @@ public final class FanOut {
 
   /** A frame that is not full waits for its time, or at least for the loop's other tasks. */
   private void sendSoon() {
-    while (backlog.size() >= lane.jobs && hasRoom()) {
+    while (backlog.size() >= fullJobs() && hasRoom()) {
       sendFrame(NO_TICK);
     }
     if (nextSend == null && backlog.size() > 0 && hasRoom()) {
       nextSend = scheduleSend();
     }
+  }
+
+  /**
+   * In an overload, all the searches in hand could gather in one frame, and the servers would idle
+   * while it went round. So a frame is then full at half of the lane's queue.
+   */
+  private int fullJobs() {
+    double half = peers.credit.load().capacity() * lane.queue().toNanos() / 2e9;
+    return lastTiers == 0 && peers.areSaturated()
+        ? (int) Math.clamp(half, Math.min(LEAST_FULL_JOBS, lane.jobs), lane.jobs)
+        : lane.jobs;
   }
 
   /** Large frames go one at a time, since connections and servers' queues would drop several. */
@@ -294,7 +306,7 @@ public final class FanOut {
   }
 
   private void sendFrame(long dueTick) {
-    JobQueue.Batch batch = backlog.take(lane.jobs, loop.nowNanos());
+    JobQueue.Batch batch = backlog.take(fullJobs(), loop.nowNanos());
     batch.expired.forEach(ticket -> ticket.expired().run());
     if (batch.size() == 0) {
       return;
