@@ -54,6 +54,7 @@ It then [looked just like old disks](bugs/copy-supplies-moments.md). But old dis
 | Knows its own last file, and two servers ran when a label began that none has noted | The label is a rival, and the log goes on. |
 | Is asked for a moment under a label that none has noted, and two servers ran between its beginning and the moment | 409. This covers a copy that shipped for five minutes unnoticed. |
 | Is asked to replay a round that nobody noted, and then one of its own | 409. That is an original's last round, written in the instant that the copy began. |
+| Is asked for a snapshot whose end nobody noted, and two servers ran from then until 5 s later | 409. A copy that was made while it was being taken has finished it first. |
 
 One server is not enough, since a frozen one runs too, and takes no write. To have run at any time in the label's life is not enough to set it aside: a drill would then take the log from an original that had restarted a minute before.
 

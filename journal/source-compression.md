@@ -46,4 +46,8 @@ Three servers, a router and `bench` on four shared cores, 200,000 listings, one 
 The index was also made smaller between the two runs, and has a part in the second row. Compression costs more in a server than alone, since its tables leave the caches: about 45 µs a copy in small batches, and 150 µs at 20 writes a second, which is 0.9% of a core.
 Level 2 was only 15% quicker with cold caches, and took 4% to 15% more room.
 
+With 60,000 listings, blob files and tables took 4,764 bytes a listing over three copies, and the search index 5,315. After each had been edited twice they took 5,208 and 5,305, which is 4% more in all. The peak, just after the last edit, was 28% more. Each server also has up to 64 MB of write-ahead log, and 109 MB of reserves.
+
+With a bad byte in every table and blob file of all three servers, and one more for each 400 KB, each rescue read 98% to 99% of its 9,000 listings.
+
 A rebuilt index trained again on every server, which was an eighth of the cost of its first 6,000 listings. Its first choice now takes any stored dictionary that saves a fifth.

@@ -30,6 +30,11 @@ public record Branching(SnapshotParts parts, Archive archive) {
   /** The type of the failure of a cluster whose history is not the repository's. */
   static final String CONFLICT = "repository_conflict_exception";
 
+  private static final long ANY_FILE = 1;
+
+  /** Disks that were copied just before a snapshot ended seem to have run a little past that. */
+  private static final Duration AFTER_AN_END = Duration.ofSeconds(5);
+
   /** A cluster that runs and has a log uses its repository well within this time. */
   private static final Duration SILENCE = Duration.ofMinutes(5);
 
@@ -158,7 +163,24 @@ public record Branching(SnapshotParts parts, Archive archive) {
     Witnesses witnesses = parts.witnesses();
     return witnesses.haveRunSince(own, ends.of(own))
         || (witnesses.know(own, ends.of(own))
-            && witnesses.ranBeside(other, other.beganMillis(), other.beganMillis()));
+            && witnesses.ranBeside(other, ANY_FILE, other.beganMillis(), other.beganMillis()));
+  }
+
+  /** Throws a 409 if a copy that ran beside this cluster has finished that snapshot of it. */
+  void refuseIfShared(Archive.Snapshot snapshot) {
+    long endMillis = announcedFor(snapshot);
+    long laterMillis = endMillis + AFTER_AN_END.toMillis();
+    if (Branches.in(archive.blobs())
+        .of(snapshot.id())
+        .filter(label -> label.cluster() == Branch.clusterOf(parts.coordination().map()))
+        .filter(label -> parts.witnesses().ranBeside(label, endMillis, laterMillis, endMillis))
+        .isPresent()) {
+      throw new ApiException(
+          409,
+          CONFLICT,
+          "another copy of this cluster ran beside it and finished [%s], which may have that one's writes. Choose another snapshot, or restore this one into a new cluster"
+              .formatted(snapshot.id().name()));
+    }
   }
 
   /**
@@ -173,7 +195,7 @@ public record Branching(SnapshotParts parts, Archive archive) {
           long untilMillis = Math.min(millis, roundMillis);
           long fromMillis = Math.min(untilMillis, label.beganMillis());
           boolean shared =
-              witnesses.ranBeside(label, fromMillis, untilMillis)
+              witnesses.ranBeside(label, ANY_FILE, fromMillis, untilMillis)
                   || lastRounds.keySet().stream()
                       .filter(later -> later.beganMillis() > label.beganMillis())
                       .anyMatch(

@@ -72,6 +72,8 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
 
   /** Throws a 400 unless the log can bring them all to that time, which may be {@code latest}. */
   public Found find(List<Manifest.Index> indexes, @Nullable String until, Permit client) {
+    Archive stored = parts.archive(job.repository());
+    new Branching(parts, stored).refuseIfShared(snapshot(stored));
     if (until == null) {
       return new Found(asStored(indexes), List.of());
     }

@@ -178,12 +178,13 @@ record Witnesses(RouterMap coordination, Calls calls) {
   }
 
   /**
-   * Whether the label is another running cluster's: no server has noted it, though two ran at some
-   * time in that period. Old disks were not running while the history that they lack was made.
+   * Whether the label's files from that time on are another running cluster's: no server has noted
+   * one, though two {@linkplain io.evenkeel.store.FileNotes#ranBetween ran in that period}. Old
+   * disks were not running while the history that they lack was made.
    */
-  boolean ranBeside(Branch label, long fromMillis, long untilMillis) {
-    Collection<Past> heard = recall(label, fromMillis, untilMillis, 1);
-    return heard.stream().allMatch(each -> each.notedMillis() == 0)
+  boolean ranBeside(Branch label, long fileMillis, long fromMillis, long untilMillis) {
+    Collection<Past> heard = recall(label, fromMillis, untilMillis, fileMillis);
+    return heard.stream().allMatch(each -> each.notedMillis() < fileMillis)
         && heard.stream().filter(Past::ran).count()
             >= Math.clamp(coordination.map().servers().size(), 1, SERVERS_AWAITED);
   }

@@ -85,7 +85,10 @@ public final class FileNotes {
     }
   }
 
-  /** Whether any stored run has a time in that period. */
+  /**
+   * Whether any stored run has a time in that period. If its ends are swapped, the run must span
+   * it.
+   */
   public synchronized boolean ranBetween(long fromMillis, long untilMillis) {
     return LongStream.rangeClosed(1, get(RUNS))
         .anyMatch(each -> get(startOf(each)) <= untilMillis && get(endOf(each)) >= fromMillis);

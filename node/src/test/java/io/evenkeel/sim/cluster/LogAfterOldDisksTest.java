@@ -13,12 +13,14 @@ import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Mark;
+import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.store.MemoryDisk;
 import io.evenkeel.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -615,6 +617,29 @@ class LogAfterOldDisksTest {
           log.append(originals, late, new Log.Round(List.of(afterRestart(part, late))));
 
           assertThat(run.restore(run.add(2)).toString()).contains("status=409", "another copy");
+        });
+  }
+
+  @Test
+  void aSnapshotThatACopyHasFinishedIsRefused() {
+    play(
+        run -> {
+          run.ok("PUT", SnapshotRun.REPOSITORY, UNLOGGED);
+          run.snapshot();
+          run.pass(3);
+          var archive = new Archive(run.blobs());
+          Archive.Snapshot own = archive.read(archive.ids()).getFirst();
+          var copys = new SnapshotId("both", Branches.in(run.blobs()).all().getFirst().unique());
+          archive.begin(copys, own.start());
+          long now = run.cluster.whole.time.millis();
+          archive.finish(copys, archive.store(copys, archive.manifest(own.id()), Map.of(), now));
+          run.pass(10);
+          String restore = SnapshotRun.REPOSITORY + "/%s/_restore?wait_for_completion";
+          String renamed = "{'rename_pattern': '.+', 'rename_replacement': 'copy'}";
+
+          assertThat(run.send("POST", restore.formatted("both"), renamed).toString())
+              .contains("status=409", "another copy");
+          run.ok("POST", restore.formatted("s"), renamed);
         });
   }
 
