@@ -13,10 +13,10 @@ final class HiddenFields {
   private HiddenFields() {}
 
   /**
-   * The paths that the patterns cover, the fields that those are copied to, and the completions
-   * that take a context from them.
+   * The patterns, the fields that those are copied to, and the completions that take a context from
+   * them.
    */
-  static Predicate<String> of(Schema schema, List<Glob> patterns) {
+  static List<Glob> of(Schema schema, List<Glob> patterns) {
     var all = new ArrayList<>(patterns);
     Predicate<String> hidden = path -> all.stream().anyMatch(glob -> glob.covers(path));
     for (int known = 0; known < all.size(); ) {
@@ -34,7 +34,7 @@ final class HiddenFields {
         }
       }
     }
-    return hidden;
+    return List.copyOf(all);
   }
 
   /** Takes what is not shown out of the mapping of the object or field at that path. */

@@ -138,7 +138,14 @@ public final class Schema {
    * checked and analysed whole.
    */
   public Schema without(List<Glob> fields, Predicate<String> keptAliases) {
-    return new Schema(whole, HiddenFields.of(whole, fields), keptAliases);
+    List<Glob> hidden = hiddenBy(fields);
+    return new Schema(
+        whole, path -> hidden.stream().anyMatch(glob -> glob.covers(path)), keptAliases);
+  }
+
+  /** Those fields, and every field that holds their values. */
+  public List<Glob> hiddenBy(List<Glob> fields) {
+    return HiddenFields.of(whole, fields);
   }
 
   Schema(ObjectNode tree) {

@@ -74,10 +74,15 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
 
   /** This one, also leaving out what the mapping's {@code _source.excludes} does. */
   public SourceFilter under(Schema schema) {
-    return schema.unshown().isEmpty() || !enabled
+    return without(schema.unshown());
+  }
+
+  /** This one, also leaving out those fields. */
+  public SourceFilter without(List<Glob> more) {
+    return more.isEmpty() || !enabled
         ? this
         : new SourceFilter(
-            true, includes, Stream.concat(excludes.stream(), schema.unshown().stream()).toList());
+            true, includes, Stream.concat(excludes.stream(), more.stream()).toList());
   }
 
   /** The JSON to show of a stored source. Values that are kept are copied byte for byte. */

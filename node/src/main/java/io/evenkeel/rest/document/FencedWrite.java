@@ -30,10 +30,13 @@ import org.jspecify.annotations.Nullable;
  * @param stored whole, or null if there is none
  */
 record FencedWrite(Fence fence, String id, @Nullable Listing stored) {
-  /** Throws a 403 if the listing is another's. */
+  /**
+   * Throws a 403 if the listing is another's, or the id can only be. Even a delete leaves a version
+   * there.
+   */
   static FencedWrite over(ReadResult read, Fence fence, String id) {
     Listing stored = ReadEndpoints.listing(read, id);
-    if (stored != null && !fence.admits(stored)) {
+    if (stored == null ? !fence.admitsId(id) : !fence.admits(stored)) {
       throw fence.scope().refusal("may not write the id [" + id + "]");
     }
     return new FencedWrite(fence, id, stored);

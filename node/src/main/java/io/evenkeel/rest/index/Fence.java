@@ -20,6 +20,8 @@ import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Lists;
+import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Surrogates;
@@ -91,7 +93,9 @@ public final class Fence {
     this.filter = filter;
     this.clock = clock;
     changesWithTime = filter != null && filter.toString().contains("now");
-    unhidden = new SourceFilter(true, List.of(), scope.hidden().stream().map(Glob::new).toList());
+    unhidden =
+        SourceFilter.ALL.without(
+            whole.schema().hiddenBy(scope.hidden().stream().map(Glob::new).toList()));
   }
 
   public Scope scope() {
@@ -151,7 +155,9 @@ public final class Fence {
   }
 
   /** The search, with every plan in it kept to the user's listings. */
-  public SearchRequest around(SearchRequest search) {
+  public SearchRequest around(SearchRequest asked) {
+    // Servers cut the sources, and would keep the objects around a hidden field that was asked for.
+    SearchRequest search = asked.withSource(asked.source().without(hidden()));
     if (filter == null) {
       return search;
     }
@@ -240,11 +246,43 @@ public final class Fence {
     return Recheck.hit(whole.schema(), Plan.of(filter(), 0), listing) != null;
   }
 
+  /** Whether the filter leaves room for some listing of that id. */
+  public boolean admitsId(String id) {
+    Node ofIds = byIdAlone(Nodes.unscored(filter()), true);
+    return ofIds instanceof Node.All
+        || Recheck.hit(whole.schema(), Plan.of(ofIds, 0), asWrittenNow(id, "{}".getBytes(UTF_8)))
+            != null;
+  }
+
+  /** The filter, with whatever reads more than the id taken to hold, or else to fail. */
+  private static Node byIdAlone(Node filter, boolean holds) {
+    return switch (filter) {
+      case Node.Bool n ->
+          Nodes.bool(
+              Lists.map(n.must(), each -> byIdAlone(each, holds)),
+              Lists.map(n.should(), each -> byIdAlone(each, holds)),
+              Lists.map(n.filter(), each -> byIdAlone(each, holds)),
+              Lists.map(n.mustNot(), each -> byIdAlone(each, !holds)),
+              n.minimumShould());
+      case Node.All _, Node.None _ -> filter;
+      case Node.TermSet n when n.field().equals(LuceneLayout.ID) -> n;
+      case Node.Prefix n when n.field().equals(LuceneLayout.ID) -> n;
+      case Node.Wildcard n when n.field().equals(LuceneLayout.ID) -> n;
+      case Node.Caseless n when n.field().equals(LuceneLayout.ID) -> n;
+      case Node.Regexp n when n.field().equals(LuceneLayout.ID) -> n;
+      case Node.TermRange n when n.field().equals(LuceneLayout.ID) -> n;
+      default -> holds ? Node.ALL : Node.NONE;
+    };
+  }
+
   /** Whether a checked source would be the user's if it were written now. */
   public boolean admits(String id, byte[] source) {
+    return admits(asWrittenNow(id, source));
+  }
+
+  private Listing asWrittenNow(String id, byte[] source) {
     int version = whole.info().mappingVersion();
-    return admits(
-        new Listing(
-            whole.id(), Hashes.of(id), id, source, 1, false, 0, 1, version, new Owner(0, 0, 0)));
+    return new Listing(
+        whole.id(), Hashes.of(id), id, source, 1, false, 0, 1, version, new Owner(0, 0, 0));
   }
 }

@@ -62,6 +62,7 @@ class ScopedUsersTest {
       {'query': {'range': {'pay.secret': {'gte': 2}}}}
       {'query': {'exists': {'field': 'note*'}}}
       {'query': {'exists': {'field': 'pay'}}, '_source': ['notes', 'pay.*']}
+      {'_source': ['pay.secret', 'shifts.sec*']}
       {'query': {'query_string': {'query': 'secret1 OR *:secret2 OR notes:secret3'}}}
       {'query': {'simple_query_string': {'query': 'secret*'}}}
       {'query': {'multi_match': {'query': 'secret1 nurse', 'fields': ['*'], 'lenient': true}}}
@@ -287,6 +288,46 @@ class ScopedUsersTest {
                   """);
           assertThat(bulk.findValuesAsText("status"))
               .containsExactly("201", "409", "403", "409", "200", "404", "403");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'prefix': {'_id': 'a'}}",
+        "{'bool': {'should': [{'ids': {'values': ['a1', 'a9']}}, {'wildcard': {'_id': 'x*'}}]}}",
+        "{'bool': {'must_not': [{'regexp': {'_id': '[bg].*'}}, {'term': {'city': 'c9'}}]}}"
+      })
+  void anIdThatTheFilterRulesOutIsRefusedWhetherOrNotItIsTaken(String ofIds) {
+    String filter = "{'bool': {'filter': [{'term': {'employer': 'acme'}}, %s]}}".formatted(ofIds);
+    Caller acme = user(filter, List.of(), "mixed");
+    String delete = "DELETE /mixed/_doc/%s?version=99&version_type=external";
+    play(
+        () -> {
+          String before = all();
+          for (String id : List.of("b1", "b99", "gone")) {
+            refused(acme, delete.formatted(id));
+            refused(acme, "POST /mixed/_update/" + id + " {'doc': {}}");
+          }
+          assertThat(all()).isEqualTo(before);
+
+          assertThat(send(0, acme, delete.formatted("a9")).get().status()).isEqualTo(404);
+          assertThat(ok(acme, "PUT /mixed/_doc/a9 {'employer': 'acme'}").path("_version").asInt())
+              .isEqualTo(100);
+        });
+  }
+
+  @Test
+  void whatHoldsAHiddenFieldsValuesIsInNoSourceAndCannotBeWritten() {
+    String derived = "'all': 'x', 'hint': {'input': 'n', 'contexts': {'t': ['gold']}}";
+    play(
+        () -> {
+          ok(Caller.LOCAL, "PUT /mixed/_doc/d {'employer': 'acme', %s}".formatted(derived));
+          assertThat(ok(ACME, "GET /mixed/_source/d")).isEqualTo(json("{'employer': 'acme'}"));
+          refused(ACME, "POST /mixed/_update/d {'doc': {'all': 'y'}}");
+          ok(ACME, "PUT /mixed/_doc/d {'employer': 'acme', 'bid': 1}");
+          assertThat(ok(Caller.LOCAL, "GET /mixed/_source/d"))
+              .isEqualTo(json("{'employer': 'acme', 'bid': 1, %s}".formatted(derived)));
         });
   }
 

@@ -1,0 +1,14 @@
+# A scoped user could block another's ids, and learn of hidden fields
+
+Status: fixed
+Kind: wrong answer
+
+**Found by** a tester who compared searches with those of an index that had nothing to hide, and read the write path.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With a `prefix` on `_id` in its filter, a user could still delete another's absent id with the highest external version. The owner got a 409 ever after. | A delete of an absent id has no listing for the filter to judge, yet leaves a version. | `Fence.admitsId` judges the id by the parts of the filter that read only ids. Storing no such delete was rejected, since feeds with external versions need it. |
+| `"_source": ["pay.internal.r*"]` gave `{"pay": {}}` only where such a key existed, so a user could spell hidden keys. | Servers cut a source by the user's patterns before the router took the hidden fields out. | The hidden fields join the search's own exclusions. |
+| A completion that takes a context from a hidden field was shown with its contexts. It and a `copy_to` target could be written. | Only the schema knew of the fields that are hidden because of others. | The fence takes its list from the schema. |
+
+**Tests.** In `ScopedUsersTest`, `anIdThatTheFilterRulesOutIsRefusedWhetherOrNotItIsTaken`, `noReadTellsOfOthersListingsOrHiddenFields` and `whatHoldsAHiddenFieldsValuesIsInNoSourceAndCannotBeWritten` failed before.
