@@ -27,6 +27,7 @@ public sealed interface PeerMessage extends Message {
    * @param headroom the part of their full pace at which the sender can take moves and copies
    * @param stuck the sender is ailing in such a way that no write gets past it
    * @param exitSecret that of the sender's {@link ExitWatch}, if it has one
+   * @param late the sender's neighbours that have lately missed heartbeats
    */
   record Heartbeat(
       Replica from,
@@ -39,10 +40,12 @@ public sealed interface PeerMessage extends Message {
       float headroom,
       DiskSpace.Level space,
       @Since(16) Boolean stuck,
-      @Since(17) @Nullable Long exitSecret)
+      @Since(17) @Nullable Long exitSecret,
+      @Since(17) List<Integer> late)
       implements PeerMessage, SignOfLife {
     public Heartbeat {
       stuck = Boolean.TRUE.equals(stuck);
+      late = Objects.requireNonNullElse(late, List.of());
     }
   }
 

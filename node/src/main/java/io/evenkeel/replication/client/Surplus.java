@@ -55,6 +55,7 @@ final class Surplus {
     WriteOp.Arrival request = op.arrival();
     return op.kind() == WriteOp.Kind.INDEX
         && op.condition() instanceof Condition.None
+        && op.basis() == null
         && request != null
         && request.yields()
         && request.fields() == null;

@@ -7,6 +7,7 @@ import io.evenkeel.replication.PeerMessage.LeaseRequest;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.DiskSpace;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The leases between this server and one run of another, and what was last heard from it. */
@@ -59,6 +60,10 @@ final class Neighbour {
   boolean hungUp;
 
   @Nullable Long exitSecret;
+
+  /** The servers that it last found late. */
+  List<Integer> findsLate = List.of();
+
   boolean answeredEarly;
   long mapVersion;
   Health health = Health.WELL;
@@ -118,6 +123,7 @@ final class Neighbour {
       stuck = beat.stuck();
       headroom = beat.headroom();
       space = beat.space();
+      findsLate = beat.late();
       exitSecret = beat.exitSecret();
       mapVersion = Math.max(mapVersion, beat.mapVersion());
     }

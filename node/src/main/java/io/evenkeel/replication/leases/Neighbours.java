@@ -2,6 +2,7 @@ package io.evenkeel.replication.leases;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Replica;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ExitWatch;
 import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.PeerMessage.Heartbeat;
@@ -43,6 +44,8 @@ public final class Neighbours {
   private Set<Replica> wanted = Set.of();
   private @Nullable ExitWatch exitWatch;
   private List<Address> toldOnExit = List.of();
+  private List<ServerInfo> servers = List.of();
+  private List<Integer> late = List.of();
   private long mapVersion;
   private Health health = Health.WELL;
   private volatile boolean stuck;
@@ -68,6 +71,7 @@ public final class Neighbours {
   /** Moves to a newer map. Every group must already act on it, since heartbeats will say so. */
   public void adopt(ClusterMap map, Set<Replica> neighbours) {
     mapVersion = map.version();
+    servers = map.servers();
     wanted = neighbours;
     for (Replica replica : neighbours) {
       if (!peers.containsKey(replica)) {
@@ -132,7 +136,7 @@ public final class Neighbours {
     }
     if (now - beatNanos >= Timing.HEARTBEAT - Timing.TICK.toNanos() / 2) {
       List<Neighbour> current = wanted.stream().map(peers::get).toList();
-      patience.review(current);
+      late = patience.review(current, lateFurtherOff(current));
       if (gap <= Timing.OWN_STALL && patience.seemsDeaf(current)) {
         excuseDeafness(current, now);
       }
@@ -158,6 +162,17 @@ public final class Neighbours {
     current.stream()
         .filter(peer -> now - peer.answeredNanos < shortest + Timing.SILENCE)
         .forEach(peer -> peer.excuse(now - beatNanos, now));
+  }
+
+  /** Six neighbours are too few to tell a slow cluster from a lost machine or two. */
+  private List<ServerInfo> lateFurtherOff(List<Neighbour> current) {
+    return current.stream()
+        .filter(peer -> !patience.hasMissedABeat(peer))
+        .flatMap(peer -> peer.findsLate.stream())
+        .filter(id -> id != self.server() && id < servers.size())
+        .filter(id -> current.stream().noneMatch(peer -> peer.server.id() == id))
+        .map(servers::get)
+        .toList();
   }
 
   private boolean forgettable(Replica replica, Neighbour peer, long now) {
@@ -194,7 +209,8 @@ public final class Neighbours {
             headroom.offer(),
             space.get(),
             stuck,
-            exitWatch == null ? null : exitWatch.secret()));
+            exitWatch == null ? null : exitWatch.secret(),
+            late));
   }
 
   public void receive(Heartbeat beat) {

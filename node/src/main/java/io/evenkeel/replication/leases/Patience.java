@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Gives silent peers longer while this server sees that things are slow all round. Evicting a
@@ -102,19 +103,28 @@ final class Patience {
     }
   }
 
-  /** Forgets old delays, and looks at who is late now. Call it with each round of heartbeats. */
-  void review(Collection<Neighbour> peers) {
+  /**
+   * Forgets old delays, and returns the peers that are late now. Call it with each round of
+   * heartbeats.
+   *
+   * @param others the servers beyond those that they find late
+   */
+  List<Integer> review(Collection<Neighbour> peers, List<ServerInfo> others) {
     long now = clock.nowNanos();
     delays.values().removeIf(delay -> now - delay.seenNanos > MEMORY);
     List<Neighbour> late = lateFor(Timing.STALL, peers);
     // A server that is cut off must not evict a sound peer while it waits for one that stutters.
     boolean besideAStutter =
         late.size() > 1 && late.stream().anyMatch(it -> it.stutter.patienceNanos() > 0);
+    List<ServerInfo> all = Stream.concat(serversOf(late).stream(), others.stream()).toList();
     if (besideAStutter
-        || (count(late, ServerInfo::machine) >= 3 && count(late, ServerInfo::zone) >= 2)) {
+        || (!late.isEmpty()
+            && count(all, ServerInfo::machine) >= 3
+            && count(all, ServerInfo::zone) >= 2)) {
       manyLateNanos = now;
     }
     update();
+    return late.stream().map(peer -> peer.server.id()).toList();
   }
 
   /** Whether nearly all of many neighbours are late, which suggests that the fault is here. */
@@ -122,7 +132,7 @@ final class Patience {
     List<Neighbour> late = lateFor(LONGEST_DEAFNESS, peers);
     return peers.size() > 4
         && 4 * late.size() > 3 * peers.size()
-        && (count(late, ServerInfo::zone) >= 2 || late.size() == peers.size());
+        && (count(serversOf(late), ServerInfo::zone) >= 2 || late.size() == peers.size());
   }
 
   /** The peers that have missed a heartbeat, but have been silent for less than that. */
@@ -130,15 +140,20 @@ final class Patience {
     long now = clock.nowNanos();
     return peers.stream()
         .filter(
-            peer ->
-                now - peer.answeredNanos > 3 * Timing.HEARTBEAT
-                    && now - peer.answeredNanos < limitNanos
-                    && !peer.hungUp)
+            peer -> hasMissedABeat(peer) && now - peer.answeredNanos < limitNanos && !peer.hungUp)
         .toList();
   }
 
-  private static long count(List<Neighbour> peers, Function<ServerInfo, String> label) {
-    return peers.stream().map(peer -> label.apply(peer.server)).distinct().count();
+  boolean hasMissedABeat(Neighbour peer) {
+    return clock.nowNanos() - peer.answeredNanos > 3 * Timing.HEARTBEAT;
+  }
+
+  private static List<ServerInfo> serversOf(List<Neighbour> peers) {
+    return peers.stream().map(peer -> peer.server).toList();
+  }
+
+  private static long count(List<ServerInfo> servers, Function<ServerInfo, String> label) {
+    return servers.stream().map(label).distinct().count();
   }
 
   private boolean isCalm() {
