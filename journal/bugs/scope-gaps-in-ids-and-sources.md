@@ -1,4 +1,4 @@
-# A scoped user could block another's ids, and learn of hidden fields
+# A scoped user could block another's ids, and learn of hidden fields and listings
 
 Status: fixed
 Kind: wrong answer
@@ -10,5 +10,6 @@ Kind: wrong answer
 | With a `prefix` on `_id` in its filter, a user could still delete another's absent id with the highest external version. The owner got a 409 ever after. | A delete of an absent id has no listing for the filter to judge, yet leaves a version. | `Fence.admitsId` judges the id by the parts of the filter that read only ids. Storing no such delete was rejected, since feeds with external versions need it. |
 | `"_source": ["pay.internal.r*"]` gave `{"pay": {}}` only where such a key existed, so a user could spell hidden keys. | Servers cut a source by the user's patterns before the router took the hidden fields out. | The hidden fields join the search's own exclusions. |
 | A completion that takes a context from a hidden field was shown with its contexts. It and a `copy_to` target could be written. | Only the schema knew of the fields that are hidden because of others. | The fence takes its list from the schema. |
+| On a router that had been paused, a get or an export's later page showed others' listings after an alias had been given its first filter. | A read looked at the newest fence only if the old map had one too. | Every read of a scoped user does, and each page of its export confirms the map. |
 
-**Tests.** In `ScopedUsersTest`, `anIdThatTheFilterRulesOutIsRefusedWhetherOrNotItIsTaken`, `noReadTellsOfOthersListingsOrHiddenFields` and `whatHoldsAHiddenFieldsValuesIsInNoSourceAndCannotBeWritten` failed before.
+**Tests.** In `ScopedUsersTest`, `anIdThatTheFilterRulesOutIsRefusedWhetherOrNotItIsTaken`, `aRouterWithAnOldMapKeepsToAnAliasesFirstFilter`, `noReadTellsOfOthersListingsOrHiddenFields` and `whatHoldsAHiddenFieldsValuesIsInNoSourceAndCannotBeWritten` failed before.

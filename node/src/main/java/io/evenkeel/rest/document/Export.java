@@ -103,10 +103,12 @@ public final class Export {
   private OpenIndex indexOf(Params params) {
     String name = params.require("index");
     Matcher cursor = INDEX_OF_CURSOR.matcher(params.get("cursor", ""));
-    if (!cursor.lookingAt()) {
+    boolean later = cursor.lookingAt();
+    if (!later || indexes.isScoped()) {
       indexes.catchUp();
-    } else if (indexes.catalog().resolve(name).stream()
-        .noneMatch(each -> each.name().equals(name))) {
+    }
+    if (later
+        && indexes.catalog().resolve(name).stream().noneMatch(each -> each.name().equals(name))) {
       return indexes.withId(name, Long.parseLong(cursor.group(1)));
     }
     OpenIndex index = indexes.named(name).join();

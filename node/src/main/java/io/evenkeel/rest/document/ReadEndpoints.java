@@ -147,7 +147,7 @@ public final class ReadEndpoints {
         name,
         index -> {
           CompletableFuture<List<ReadResult>> read = documents.read(index.id(), ids, TIMEOUT);
-          return (index.fence() == null
+          return (!indexes.isScoped()
                   ? read
                   : read.thenApplyAsync(
                       found -> shown(index, found), Platform.threads(Thread::startVirtualThread)))
@@ -192,7 +192,7 @@ public final class ReadEndpoints {
 
   /** What the user sees of results that have just been read. Blocks for their mappings. */
   static UnaryOperator<ReadResult> shownIn(Indexes indexes, OpenIndex index) {
-    if (index.fence() == null) {
+    if (!indexes.isScoped()) {
       return UnaryOperator.identity();
     }
     indexes.catchUpWithServers();

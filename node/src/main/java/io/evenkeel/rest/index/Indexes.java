@@ -73,6 +73,11 @@ public final class Indexes {
     return new Indexes(whole, other);
   }
 
+  /** Whether they are a scoped user's. Any change to an alias can then give one a fence. */
+  public boolean isScoped() {
+    return scope != null;
+  }
+
   /** The indexes as this router knows them, which may trail the coordinators. */
   public Catalog catalog() {
     return catalogOf(coordination.map());

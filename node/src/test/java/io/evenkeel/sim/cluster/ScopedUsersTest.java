@@ -407,6 +407,25 @@ class ScopedUsersTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"GET /site/_doc/b1", "GET /site/_export?cursor=@", "GET /site/_search"})
+  void aRouterWithAnOldMapKeepsToAnAliasesFirstFilter(String read) {
+    Caller site = user(null, List.of(), "site");
+    play(
+        () -> {
+          ok(Caller.LOCAL, "PUT /mixed/_alias/site {}");
+          String cursor = ok(site, "GET /site/_export?size=1").path("next").asText();
+          var stale = run.cluster.routers.getFirst().address;
+          run.world.isolate(stale);
+          String narrow = "PUT /mixed/_alias/site {'filter': {'term': {'employer': 'acme'}}}";
+          assertThat(send(1, Caller.LOCAL, narrow).get().status()).isEqualTo(200);
+          Supplier<Answer> answer = send(0, site, read.replace("@", cursor));
+          run.world.runFor(Duration.ofMillis(5));
+          run.world.heal();
+          assertThat(answer.get().toString()).doesNotContain("birch");
+        });
+  }
+
   @Test
   void anothersScrollOrTaskGivesNothingAway() {
     play(
