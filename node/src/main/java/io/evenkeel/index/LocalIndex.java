@@ -1,5 +1,7 @@
 package io.evenkeel.index;
 
+import com.carrotsearch.hppc.cursors.IntCursor;
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.SlotContents;
@@ -192,14 +194,13 @@ final class LocalIndex implements AutoCloseable {
 
   /** The sum of the stamps of a group's listings, served and standby. */
   long digest(GroupFilter group) {
-    long[] sum = {0};
+    long sum = 0;
     for (LiveSegment live : shelves().flatMap(shelf -> shelf.segments().stream()).toList()) {
-      IntPredicate picked = group.in(live.segment());
-      if (picked != null) {
-        live.forEachLive(slot -> sum[0] += picked.test(slot) ? live.segment().stamp(slot) : 0);
+      for (IntCursor slot : group.slotsIn(live)) {
+        sum += live.segment().stamp(slot.value);
       }
     }
-    return sum[0];
+    return sum;
   }
 
   /** Returns the stamps of a group's listings, and removes any second slot with the same stamp. */
@@ -224,15 +225,16 @@ final class LocalIndex implements AutoCloseable {
   }
 
   private void removeIf(GroupFilter among, SlotTest test) {
-    Function<Segment, IntPredicate> doomed =
-        segment -> {
-          IntPredicate picked = among.in(segment);
-          return picked == null ? Shelf.NO_SLOT : picked.and(slot -> test.test(segment, slot));
+    Function<LiveSegment, IntArrayList> doomed =
+        live -> {
+          IntArrayList slots = among.slotsIn(live);
+          slots.removeAll((int slot) -> !test.test(live.segment(), slot));
+          return slots;
         };
-    boolean fromServed = served.removeIf(doomed);
+    boolean fromServed = served.remove(doomed);
     servedChanges += fromServed ? 1 : 0;
     changed |= fromServed;
-    standby.forEach(shelf -> changed |= shelf.removeIf(doomed));
+    standby.forEach(shelf -> changed |= shelf.remove(doomed));
   }
 
   /** Says whether the server has been searched lately. If not, a bulk load is cheaper. */

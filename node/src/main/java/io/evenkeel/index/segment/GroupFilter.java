@@ -1,5 +1,7 @@
 package io.evenkeel.index.segment;
 
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.stream.Stream;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.store.Owner;
 import java.util.HashMap;
@@ -30,23 +32,35 @@ public record GroupFilter(Ranges ranges, IntPredicate groups, Predicate<Owner> o
   /** A test of the segment's slots for one thread, or null if it would pass none. */
   public @Nullable IntPredicate in(Segment segment) {
     Map<Integer, Picks> byRange = new HashMap<>();
-    List<Picks> byRole =
+    Picks[] byRole =
         segment.roles().stream()
             .map(
                 role ->
                     owners.test(role.owner())
                         ? byRange.computeIfAbsent(role.range(), _ -> picks(role))
                         : Picks.NONE)
-            .toList();
-    if (byRole.stream().allMatch(Picks.NONE::equals)) {
+            .toArray(Picks[]::new);
+    if (Stream.of(byRole).allMatch(Picks.NONE::equals)) {
       return null;
     }
     var buffer = new BytesRefBuilder();
     return slot -> {
-      Picks picks = byRole.get(segment.role(slot));
+      Picks picks = byRole[segment.role(slot)];
       return picks == Picks.ALL
           || (picks == Picks.SOME && groups.test(ranges.groupOf(segment.hash(slot, buffer))));
     };
+  }
+
+  /** The live slots that it picks, in order. A start does this for every group and segment. */
+  public IntArrayList slotsIn(LiveSegment live) {
+    var slots = new IntArrayList();
+    IntPredicate picked = in(live.segment());
+    for (int slot = 0, size = live.segment().size(); picked != null && slot < size; slot++) {
+      if (picked.test(slot) && live.isLive(slot)) {
+        slots.add(slot);
+      }
+    }
+    return slots;
   }
 
   private Picks picks(Visibility role) {

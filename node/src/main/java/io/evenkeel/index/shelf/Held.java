@@ -69,11 +69,15 @@ final class Held {
     return killed.size() - before;
   }
 
-  /** Kills the live slots that a test accepts, and counts them. */
-  int kill(IntPredicate test) {
-    int before = live().liveCount();
-    live = live.without(test);
-    return before - live.liveCount();
+  /** Kills some live slots, and counts them. */
+  int kill(IntArrayList slots) {
+    live = live().without(slots);
+    return slots.size();
+  }
+
+  /** Kills the slots below one. */
+  void killBelow(int slot) {
+    live = live().without(each -> each < slot);
   }
 
   /** Lets go of the segment, and leaves its files. */

@@ -1,5 +1,6 @@
 package io.evenkeel.index.shelf;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.NoMemoryException;
@@ -27,11 +28,8 @@ import org.apache.lucene.util.BytesRef;
  * Some listings, in a few bases and a delta. New listings go to the delta. When that has enough it
  * is <em>sealed</em>, and folded into a base in the background. Confined to one thread.
  */
-@SuppressWarnings("ReferenceEquality") // Segments and NO_SLOT are told apart by identity.
+@SuppressWarnings("ReferenceEquality") // Segments are told apart by identity.
 public final class Shelf implements AutoCloseable {
-  /** The test that spares {@link #removeIf} looking at a segment's slots. */
-  public static final IntPredicate NO_SLOT = _ -> false;
-
   /** At this many changes a second, as in a bulk load, a delta is left to fill right up. */
   private static final double POURING_RATE = 400;
 
@@ -236,12 +234,11 @@ public final class Shelf implements AutoCloseable {
     return killed > 0;
   }
 
-  /** Kills the live slots that each segment's test accepts. Returns whether there were any. */
-  public boolean removeIf(Function<Segment, IntPredicate> tests) {
+  /** Kills the live slots that are chosen in each segment. Returns whether there were any. */
+  public boolean remove(Function<LiveSegment, IntArrayList> choice) {
     int killed = 0;
     for (Held held : Stream.concat(sealed.stream(), Stream.of(open())).toList()) {
-      IntPredicate test = tests.apply(held.segment());
-      killed += test == NO_SLOT ? 0 : held.kill(test);
+      killed += held.kill(choice.apply(held.live()));
     }
     rate.add(killed);
     return killed > 0;
@@ -302,7 +299,7 @@ public final class Shelf implements AutoCloseable {
     if (firstKept < 0) {
       drop(small);
     } else {
-      small.kill(slot -> slot < firstKept);
+      small.killBelow(firstKept);
     }
     return true;
   }
