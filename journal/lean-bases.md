@@ -74,6 +74,13 @@ Two other causes turned up. The words of known listings took 130 MB against thei
 
 Opening bases, comparing groups with the record store and filling shelves now use all of a server's cores. A rate of writes is judged against the server's size. Otherwise the ordinary writes of 2.7M listings would pass for a load, and leave a third of the slots dead.
 
+| Cluster | A server's memory; its peak | Load | After a restart of all |
+|---|--:|--:|--:|
+| 1.3M listings on two servers, on those four cores | 5.1 GB; 6.4 | 113 µs of indexing a copy | Complete answers after 23 to 30 s |
+| 2.4M on three, on a quiet machine of 32 cores | 8.4 GB; 9.4 | 13,900 a second, on half of the cores | Green after 38 to 42 s, on 12 cores |
+
+The second may still have had the leak. At a start on the busy machine, over a quarter of the CPU was Linux zeroing the bases' pages.
+
 ## What would reach the goals
 
 Bases alone are 1.8 GB of a server of 200,000. The large step left is to index two of a listing's three copies, or to leave the second standby on disk until it is needed.

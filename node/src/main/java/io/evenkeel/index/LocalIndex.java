@@ -1,8 +1,8 @@
 package io.evenkeel.index;
 
-import com.carrotsearch.hppc.cursors.IntCursor;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.cursors.IntCursor;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.SlotContents;
 import io.evenkeel.index.segment.GroupFilter;
@@ -27,7 +27,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -1,7 +1,6 @@
 package io.evenkeel.index.segment;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.util.stream.Stream;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.store.Owner;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 

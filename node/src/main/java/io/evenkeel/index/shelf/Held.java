@@ -8,7 +8,6 @@ import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
-import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.BytesRef;
 
