@@ -19,8 +19,9 @@ A third cause came out behind those. When the real counts came, every sum rose b
 | Before | 3.1 |
 | Claims wait for the bank's answer (after kills, not clean stops) | 1.6 |
 | And no zeros are reported | 1.3 and 1.9 |
-| And a return is no load | 0.7 |
+| And a return is no load | 0.7 and 3.0 |
 
 Five servers of 5,000 listings, two routers and the client shared four cores of a busy machine.
+The 3.0 s came after green, when seven writes waited for the credit of one word, and no listing moved. Its cause was not found. The steward, too, took a return for a load, and so moved nothing for 2 s. That is mended, but was over by then.
 
 **Test.** `ReturningServerTest`, `TrendTest.norIsAServerThatReturns` and `WatcherTest.norForItToGetItsRoomFromTheBank`.

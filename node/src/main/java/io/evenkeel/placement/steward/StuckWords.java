@@ -256,9 +256,7 @@ final class StuckWords {
       lastAtNanos = loop.nowNanos();
     }
 
-    loading =
-        growth.isFast(
-            (double) state.tally().sums()[SteeredWords.TOTAL], GROWN_WITHIN, loop.nowNanos());
+    loading = growth.isFast(state.tally().mean(SteeredWords.TOTAL), GROWN_WITHIN, loop.nowNanos());
     hold(
         holders.stream()
             .filter(

@@ -139,9 +139,25 @@ class StuckWordsTest {
     return WordTally.of(id, new int[] {1_000, counts[id]});
   }
 
+  @Test
+  void aServerThatReturnsIsNoLoadThatWouldMakeRoomForAWord() {
+    counts = new int[] {128, 100, 100, 100, 72};
+    stuck.holdUnlessRising(List.of(), state(4));
+
+    stuck.holdUnlessRising(List.of(WORD), state(5));
+
+    assertThat(stuck.aims()).containsKey(WORD);
+  }
+
   private StuckWords.State state() {
+    return state(5);
+  }
+
+  private StuckWords.State state(int servers) {
     WordTally all =
-        IntStream.range(0, 5).mapToObj(this::tallyOf).reduce(WordTally.NONE, WordTally::merge);
+        IntStream.range(0, servers)
+            .mapToObj(this::tallyOf)
+            .reduce(WordTally.NONE, WordTally::merge);
     return new StuckWords.State(all, Means.of(LIST, all.means(), Set.of()), true, maps.current());
   }
 }
