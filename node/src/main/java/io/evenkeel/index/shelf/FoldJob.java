@@ -39,14 +39,14 @@ final class FoldJob {
 
   /**
    * The folds of all indexes together may need as much as the largest and a few small ones, and as
-   * much again for each further GiB of the heap.
+   * much again for each further GiB of the heap, as far as an int can count.
    */
   private static final Semaphore HEAP_BYTES =
       new Semaphore(
-          (int)
-              ((FoldPolicy.MOST_HEAP_BYTES
+          Math.toIntExact(
+              (FoldPolicy.MOST_HEAP_BYTES
                       + Math.max(2 * LEAST_HEAP_BYTES, FoldPolicy.MOST_HEAP_BYTES / 3))
-                  * Math.min(8, 1 + (Runtime.getRuntime().maxMemory() >> 30))));
+                  * Math.min(7, 1 + (Runtime.getRuntime().maxMemory() >> 30))));
 
   /** A fold of up to this many listings may run beside a large one. */
   static final int MOST_IN_SMALL_FOLD = 40_000;

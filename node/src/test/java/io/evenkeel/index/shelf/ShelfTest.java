@@ -194,7 +194,8 @@ class ShelfTest {
             folder,
             "size=10m",
             NoRoom.class,
-            List.of("--add-modules=jdk.incubator.vector"),
+            // A large heap, whose room for folds is near the most that can be counted.
+            List.of("--add-modules=jdk.incubator.vector", "-Xmx16g"),
             folder.toString());
     String output = child.inputReader().readAllAsString();
     assertThat(child.waitFor()).as(output).isZero();
