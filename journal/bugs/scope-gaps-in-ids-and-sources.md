@@ -11,5 +11,6 @@ Kind: wrong answer
 | `"_source": ["pay.internal.r*"]` gave `{"pay": {}}` only where such a key existed, so a user could spell hidden keys. | Servers cut a source by the user's patterns before the router took the hidden fields out. | The hidden fields join the search's own exclusions. |
 | A completion that takes a context from a hidden field was shown with its contexts. It and a `copy_to` target could be written. | Only the schema knew of the fields that are hidden because of others. | The fence takes its list from the schema. |
 | On a router that had been paused, a get or an export's later page showed others' listings after an alias had been given its first filter. | A read looked at the newest fence only if the old map had one too. | Every read of a scoped user does, and each page of its export confirms the map. |
+| With `pay.lte` or `place.lat` hidden, queries and scripts still read that part of the range or point. | The part is no field of the mapping, so its field stayed mapped. | A hidden part hides the field. |
 
-**Tests.** In `ScopedUsersTest`, `anIdThatTheFilterRulesOutIsRefusedWhetherOrNotItIsTaken`, `aRouterWithAnOldMapKeepsToAnAliasesFirstFilter`, `noReadTellsOfOthersListingsOrHiddenFields` and `whatHoldsAHiddenFieldsValuesIsInNoSourceAndCannotBeWritten` failed before.
+**Tests.** In `ScopedUsersTest`, `anIdThatTheFilterRulesOutIsRefusedWhetherOrNotItIsTaken`, `aRouterWithAnOldMapKeepsToAnAliasesFirstFilter`, `aHiddenPartOfAValueHidesItsField`, `noReadTellsOfOthersListingsOrHiddenFields` and `whatHoldsAHiddenFieldsValuesIsInNoSourceAndCannotBeWritten` failed before.

@@ -6,15 +6,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.schema.json.Glob;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The part of a mapping that would give away some fields' values. */
 final class HiddenFields {
   private HiddenFields() {}
 
   /**
-   * The patterns, the fields that those are copied to, and the completions that take a context from
-   * them.
+   * The patterns, the fields that those are copied to, and the fields whose values are partly made
+   * of them.
    */
   static List<Glob> of(Schema schema, List<Glob> patterns) {
     var all = new ArrayList<>(patterns);
@@ -27,14 +30,28 @@ final class HiddenFields {
               .filter(hidden.negate())
               .toList()
               .forEach(target -> all.add(new Glob(target, true)));
-        } else if (field.type() instanceof FieldType.Completion type
-            && type.contexts().values().stream()
-                .anyMatch(path -> !path.isEmpty() && hidden.test(path))) {
+        } else if (partsOf(field).anyMatch(hidden)) {
           all.add(new Glob(field.path(), true));
         }
       }
     }
     return List.copyOf(all);
+  }
+
+  /** The paths in a source that make up one of the field's values, and are searched as one. */
+  private static Stream<String> partsOf(Mapped.Leaf field) {
+    UnaryOperator<String> within = key -> Mapped.join(field.path(), key);
+    return switch (field.type()) {
+      case FieldType.Range _ -> Stream.of("gte", "gt", "lte", "lt").map(within);
+      case FieldType.Geo _ -> Stream.of("lat", "lon", "coordinates", "geohash").map(within);
+      case FieldType.Completion type ->
+          Stream.of(
+                  Stream.of("input", "weight").map(within),
+                  type.contexts().keySet().stream().map(name -> within.apply("contexts." + name)),
+                  type.contexts().values().stream().filter(path -> !path.isEmpty()))
+              .flatMap(Function.identity());
+      default -> Stream.empty();
+    };
   }
 
   /** Takes what is not shown out of the mapping of the object or field at that path. */

@@ -332,6 +332,28 @@ class ScopedUsersTest {
   }
 
   @Test
+  void aHiddenPartOfAValueHidesItsField() {
+    Caller partner = user(null, List.of("band.lte", "*.lat", "hint.weight"), "parts");
+    play(
+        () -> {
+          ok(
+              Caller.LOCAL,
+              "PUT /parts {'mappings': {'properties': {'band': {'type': 'long_range'}, 'years': {'type': 'long_range'},"
+                  + " 'place': {'type': 'geo_point'}, 'hint': {'type': 'completion'}}}}");
+          ok(
+              Caller.LOCAL,
+              "PUT /parts/_doc/1?refresh=true {'band': {'gte': 1, 'lte': 9}, 'years': {'lte': 3},"
+                  + " 'place': [2, 1], 'hint': {'input': 'nurse', 'weight': 7}}");
+          assertThat(ok(partner, "GET /parts/_count?q=band:9").path("count").asInt()).isZero();
+          assertThat(
+                  ok(partner, "GET /parts/_mapping").at("/parts/mappings/properties").fieldNames())
+              .toIterable()
+              .containsExactly("years");
+          assertThat(ok(partner, "GET /parts/_source/1")).isEqualTo(json("{'years': {'lte': 3}}"));
+        });
+  }
+
+  @Test
   void hiddenFieldsOutliveEveryWriteAndAreNeverCopied() {
     play(
         () -> {
