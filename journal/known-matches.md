@@ -52,11 +52,13 @@ All together, on a seed that nothing was tuned to, against the same build with r
 |---|--:|--:|--:|
 | Everyday | 23.0 | 22.3 | 0.97 |
 | A third repeat | 24.0; 26.7 | 21.2; 22.4 | 0.88; 0.84 |
-| No search repeats, though words do | 24.5 | 23.8 | 0.97 |
+| The same at 800,000 listings in four bases, with a heap of 3 GiB and 300,000 searches | 66.6 | 57.6 | 0.87 |
+| No search repeats, though words do | 24.5; 24.2 | 23.8; 23.7 | 0.97; 0.98 |
 | Real adverts, on a seed that was tuned to | 52.7 | 50.8 | 0.97 |
 
-**The goal is not met.** Runs of a million searches understate the gain, since a base serves over ten million and a use after the first is the cheapest. That was not measured.
+**The goal is not met.** A second million searches did no better on the everyday mix: 0.97 again. A base serves over ten million, which was not measured.
 In the everyday mix, 4.7% of searches found their whole query, and fell from 67 µs to 35. Another 3.3% found their lead, and fell only from 65 to 60, since filters, and facets that they narrow much, are worked out anew.
+The rest took 4% longer in that one run, against 1% with nothing kept. The entries may push the index out of the caches; that was not looked into.
 
 **Facets over several bases** were counted under the numbers of the largest base *that had a match*. With a radius that changed from search to search, and each change threw away the other bases' translations: 12% of a server with five bases.
 
@@ -67,6 +69,7 @@ In the everyday mix, 4.7% of searches found their whole query, and fell from 67 
 - **Small bases.** With 4,000 listings and short frames, cold caches made every search look dear, and looking up was a fifth of the kernel. Bases under 16,384 slots are left alone.
 - I expected most from the mix with repeats. But two thirds of its repeats have a radius, and are cheap already.
 - **Summaries gathered in a vector** in place of masks: 1.04. **Counting bits without vectors:** 1.01. **A loop by word for sparse runs:** 0.985 and 1.00, so it was dropped.
+- **Translating a base's keywords in one loop** before adding them: 0.993 with four bases. **Calling a search cheap up to 14 or 20 µs,** not 6, and **a lower cap on the price:** 0.99 to 1.01.
 - **Reading the CPU clock a tenth as often:** 1.00, although the profile gave it 1.8% on real text. **More inlining** on a server: 1.00.
 - `IndexBenchmark`'s table by shape had given each search another's time, ever since frames ran in order of likeness. It is mended.
 
