@@ -12,3 +12,5 @@ Kind: other promise
 **Test.** `SmallFacetsTest.aScrollHasItWhileWritesKeepChangingTheTopKeys`.
 
 **Cost.** None.
+
+**It came back** with pinned views, whose pages did not narrow their preliminary searches. The test passed only if one of its 20 tries found no newer listing on top, and failed when hedges changed its timing. Scrolls and points in time now narrow them, and the first try succeeds.

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.map.Checkpoint;
 import io.evenkeel.pinned.Views;
+import io.evenkeel.query.Extras;
+import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.runtime.Permit;
@@ -96,8 +98,17 @@ record PinnedCursor(
   }
 
   private SearchResult search(PinnedView view) {
-    return matches.page(
-        state.get("sort"), weights, each -> each.withPlan(Views.in(view, each.plan())));
+    return matches.page(state.get("sort"), weights, each -> in(view, each));
+  }
+
+  /**
+   * Its preliminary searches leave out newer listings too, or they would find keys that it lacks.
+   */
+  static SearchRequest in(PinnedView view, SearchRequest search) {
+    Extras extras = search.extras();
+    return search
+        .withPlan(Views.in(view, search.plan()))
+        .withExtras(extras == null ? null : extras.within(new Node.Before(view.start(), false)));
   }
 
   /** Moves past a page, and says whether more hits may follow. */

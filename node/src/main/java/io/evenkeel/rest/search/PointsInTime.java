@@ -156,8 +156,7 @@ public record PointsInTime(Searcher searcher) {
     SearchResult page =
         views()
             .search(
-                () ->
-                    matches.page(null, weights, each -> each.withPlan(Views.in(view, each.plan()))),
+                () -> matches.page(null, weights, each -> PinnedCursor.in(view, each)),
                 request.permit());
     scrolls().requireSameOrder(id, search);
     var answer = new SearchResponse(index.name(), page);
