@@ -38,3 +38,44 @@ shared one core with other work, so it was timing its own start.
 
 This is one slow server among four. The design's worry, that some server among 2,000 is always slow,
 was not measured here.
+
+## One detector and one policy
+
+On 48 machines the median server answered in 15 ms and the last in 101, with a third of the cores idle. Only 14 of 149 overdue requests a second were hedged. Servers, relays and reads each had their own rules, and eleven words for a peer's state.
+
+Now `FailureDetector` gives one of five states, and the pure `HedgePolicy` decides for all three. Early hedges are paid for by the servers' spare CPU, which each reply states.
+
+Each figure is p50 / p99 in ms, of one run of the scale simulator with `--traced` and seed 1: 48 servers of two cores in three trios each, six routers, 960 writes a second, and steps of 3 s. A third of a p99 is noise.
+
+| | 2,000 a second | 20,000 |
+|---|---|---|
+| Before | 32 / 65 | 53 / 157 |
+| The policy, with the rota | 28 / 50 | 42 / 132 |
+| And [the forecast](routing-by-forecast.md) | 29 / 50 | 44 / 113 |
+| And passing over a congested relay | **28 / 49** | **43 / 117** |
+| All but early hedges | 30 / 54 | 46 / 106 |
+| All but the quick spare and passing over | 28 / 50 | 45 / 146 |
+| All, with seed 2 | 31 / 67 | 54 / 249 |
+| Seed 2, without passing over | 31 / 72 | 54 / 272 |
+
+So early hedges gain about 5 ms at light load, and nothing that shows under load. Only a quarter to a third of them win, since most stalls last 4 ms.
+**What is left of the tail is the routers.** Six of four cores are 60% busy at 20,000 a second, so a slow spell saturates one, and its own clients wait whoever has its duty. `travel` is then the largest part of the tail.
+
+| Other change | Gain by itself |
+|---|---|
+| Without relays, the gap between frames follows the busy part of all a server's threads, and not of one | Three servers of three cores at 16,000 a second: 39 / 63 to 25 / 42, for the same CPU. No change at the peak. |
+| In an overload, a frame is full at 50 ms of work | All searches in hand had gathered in one frame, and servers idled while it went round. `LoadTest`'s worst second at five times the peak rose from 3,499 answers to 4,811. |
+| The stride is the median range's, and stops growing at about 100 searches a frame | One router in a slow spell had put all on every fourth tick. With the median and a second network thread, `batching` in the tail fell from 29 ms to 15. |
+
+### What was not kept
+
+| Idea | Result |
+|---|---|
+| Routers send to their root at once | On 12 routers, 34 / 66 became 32 / 66 at 2,000 a second, but 52 / 118 became 53 / 145 at 20,000, with four times the frames. It is off: `evenkeel.rootGapMillis=2.5` turns it on. |
+| A spare that listens to every reply | Not built. In a model of 2,004 servers, p99 is 111 with a spare that is asked after 40 ms, 92 after 15, and 88 with one that listens. So the spare is asked sooner, and the relays' traffic is not doubled. |
+| Spare CPU makes a hedge cheaper | Savings then bought 26 times as much, and set off storms: 92 / 420 at 12,000 a second, against 55 / 153 with no early hedges. Spare CPU now has an account that keeps nothing past 0.1 s. |
+| Slack from the search threads alone | They look idle on a machine that other threads fill. |
+| A slow relay is passed over for owing a request | Its askers split, and it was mostly waiting for a server. |
+| A spare for any stuck frame | Fifty routers in an overload answered 21 searches of a possible 712. Nothing is now asked twice of a relay that answers pings while the servers are saturated. |
+
+At 2,000 servers the roots limit the rate: each sends 166 requests a tick. `evenkeel.rangeServers` trades that against the relays' merging, and has not been tried.

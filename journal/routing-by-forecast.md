@@ -5,3 +5,32 @@ The [rota](uneven-machines.md) drew covers by lots, held each draw for five fram
 
 **Choice.** Whoever asks the servers forecasts when each would finish the next frame, and gives an owner's shares to its neighbours if they would finish well before it. The rota is gone.
 It had saved a relay twelve requests a frame for each covered server. With three trios there are three.
+
+Each figure is p50 / p99 in ms, of one run of [the scale simulator](../docs/scale-simulator.md) with `--traced`, in steps of 2 or 3 s. A third of a p99 is noise. None is from real machines.
+
+## Twelve servers of two cores, behind a relay
+
+A search costs 80 µs. With no stalls and no slow machine, 16,000 a second get 54 / 88, and 72 / 95 in a second run. The rota got 84 / 112.
+
+| One server three times as slow, and all stalling | 9,000 a second | 11,000 |
+|---|---|---|
+| Before [one policy](hedging.md#one-detector-and-one-policy) and the forecast | 60 / 276 | 124 / 229, and 7% refused |
+| After, in three runs of slightly different builds | 46 / 131, 45 / 122, 48 / 145 | 56 / 112, 56 / 121, 62 / 162 |
+| With slow spells too: the rota, under the new policy | 150 / 635, and 15% refused | 77 / 215 |
+| With slow spells too: the forecast, in two builds | 54 / 239, 299 / 983 | 61 / 188, 79 / 362 |
+
+**So the aim of 80% of the calm peak under 100 ms is missed.** 11,000 is 69%. The slow machine spends over half of its time on writes and reads, so it can search very little.
+Its shares cost about three searches elsewhere, since a cluster this small keeps its twelve trios. That alone puts the ceiling near 75%.
+A spell on one of its neighbours then leaves some groups with one quick member, and that one's queue sets the tail.
+
+## What each rule is for
+
+| Rule | Without it |
+|---|---|
+| A neighbour in another range is taken to have this range's median queue | Its queue cannot be seen. When all servers were saturated, ranges passed work to each other, and answered 839 of 1,000 searches. |
+| A server's last answer counts if it beats its stated capacity | Capacity follows busy time, so one that had recovered sat out for seconds more. |
+| A relieved server may still cover for another | With both neighbours of a slow server queuing, neither could shed its own shares. |
+| The margin is a whole median with no slack, unless the server is known to be slow | Not measured. It keeps noise from moving work where all servers share their cores. |
+| Fetches avoid a server whose replies are slow | Not measured by itself. |
+
+A relay of feature level 16 still announces its rota. New routers ignore it, and new relays follow the covers that old routers send. So in a mixed cluster an old relay's slow server is only hedged.
