@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param mappingVersion the index's, at the first page
  * @param meaning the search's {@link MatchPages#meaningIn meaning} under that mapping
  * @param weights the {@link Extract} that every page is weighed by, or null if no term's weight
- *     matters
+ *     matters, or for a point in time
  * @param body the search, with a sort that ends in the id. It is empty for a point in time
  * @param aliases the index's at the first page, if the search asks for them
  * @param expansions what its words stood for at the first page
