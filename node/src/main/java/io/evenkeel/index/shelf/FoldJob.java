@@ -80,7 +80,7 @@ final class FoldJob {
             () -> {
               try {
                 result.complete(write(file, folder.layout()));
-              } catch (IOException | InterruptedException | RuntimeException | InternalError e) {
+              } catch (IOException | InterruptedException | RuntimeException | Error e) {
                 result.completeExceptionally(lackedRoom(e, folder) ? new NoRoomException(e) : e);
               }
               whenDone.run();
