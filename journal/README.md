@@ -11,6 +11,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Who places a listing](who-places.md)
 - [How counts, means and the word list stay current](word-counts.md)
 - [When to move a listing](when-to-move.md), and [not for words that are high by chance](chance-risers.md)
+- [Finding the listings to move in the postings](moves-from-postings.md), and what gives way
 - [Making writes wait for balance](waiting-for-balance.md), and [the one rule](one-rule-for-waiting.md) that replaced it
 - [Claims on each server's room](claims-on-room.md), which replaced that, and what a move costs
 - [Ending the collapse of writes](ending-the-collapse-of-writes.md), and [refusing only those that do not fit](write-queues.md)
@@ -36,6 +37,8 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Noticing damage, and the scrub](damage-and-scrub.md)
 - [Five faults that stay, and a check of the changed tests](assumptions.md)
 - [One id that many routers write](busy-ids.md)
+- [Compressing sources](source-compression.md)
+- [Knowing that a process has died](exit-notices.md)
 - [What a write costs](write-cost.md)
 - [When a write is acknowledged](acknowledging-writes.md)
 - [Leases, and evicting without storms](leases-and-eviction.md)
@@ -89,7 +92,12 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [A slow server serves less](shedding-listings.md)
 - [Admission by credit from the servers](admission-by-credit.md), and [a limit for each router](overload.md) before it
 - [Routers as relays, on one tick](routers-as-relays.md), and [servers as relays](relays.md) before it
-- [Uneven machines](uneven-machines.md)
+- [Uneven machines](uneven-machines.md), and [routing by forecast](routing-by-forecast.md)
+- [Trios](trios.md)
+- [Keeping what a query comes to in a base](known-matches.md)
+- [Reading only a search's query](reading-only-the-query.md)
+- [Scripts](scripts.md)
+- [Points in time, slices, lookups and fuzzy completions](points-in-time-and-lookups.md)
 - [A longer tick for starved machines](a-longer-tick.md)
 
 ## Indexing
@@ -97,12 +105,14 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Changing a definition in place](redefinition.md)
 - [Analysing a listing](analysing-listings.md), and [changing a built-in analyzer](analysis-versions.md)
 - [Folding](folding.md), and [the cost of indexing in Lucene](indexing-cost.md) before it
+- [Lean bases, large servers and cheaper loads](lean-bases.md)
 - [An unreadable definition is a schema without fields](unreadable-definitions.md)
 
 ## Measuring
 
 - [The benchmark's corpus and method](benchmark-method.md)
 - [What the benchmark is made of](bench-corpus.md)
+- [Repeats, slow machines and events in `bench`](uneven-bench.md)
 - [Measurements at the first release](performance-0.1.md)
 - [The first version](first-version.md)
 - [Climbing to 2,000 servers](climbing-to-2000.md)
@@ -134,6 +144,8 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Showing that a search index agrees with the record store](index-agreement.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Starting and stopping nodes](starting-nodes.md)
+- [A scope is enforced round the plan](scoped-users.md)
+- [One command founds and restarts, with a ticket](founding-tickets.md)
 - [Three modules](modules.md)
 - [Loading files](loading-files.md)
 - [Snapshots, and restoring to a moment](snapshots.md)

@@ -11,6 +11,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
 | [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | No fix is possible |
 | [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Fixed, but for an assumption |
+| [A deletion that waits takes the writes that are acknowledged meanwhile](waiting-deletion-takes-later-writes.md) | Open |
 | [The advice for a table with two columns of ids overwrote rows](advised-id-field-overwrites-namesakes.md) | Fixed |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A held-up write undoes later ones if its alias moves twice](alias-moved-twice-undoes-later-writes.md) | Fixed |
@@ -177,6 +178,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [A copy of a cluster supplied the original's moments](copy-supplies-moments.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
@@ -234,6 +236,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A collapsed page lacked the newest employer that its own facet counted](k14-collapsed-page-lacks-an-employer.md) | Fixed |
 | [Under edits, knn showed the farthest listing among the nearest](knn-keeps-a-listing-that-moved-away.md) | Fixed |
 | [A large page with facets named a healthy server under steady edits](large-page-outrun-by-edits.md) | Fixed |
+| [A held change of settings reached the index that its alias had moved to](late-change-follows-its-alias.md) | Fixed |
 | [`latest` names a moment, and gives an index that had been replaced by then](latest-undoes-a-repair.md) | Fixed |
 | [`load` doubled an edited row, and let a hit replace another index's](load-doubles-an-edited-row.md) | Fixed |
 | [`load` dropped a dump's text `\N`, and loaded a notice that had an id](load-drops-a-text-and-keeps-a-notice.md) | Fixed |
@@ -245,6 +248,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` typed no field inside a nested object](load-skips-inner-types.md) | Fixed |
 | [Five ways in which `load` exited 0 with other data](load-small-cases.md) | Fixed |
 | [`load` succeeded though its index had been deleted](load-succeeds-though-its-index-was-deleted.md) | Fixed |
+| [`load` took a notice for a listing, and let a versioned hit replace another index's](load-takes-a-notice-or-a-foreign-hit.md) | Fixed |
 | [A sound copy rejoined a group that had given up listings, and differed from it](lost-holder-returns-and-differs.md) | Fixed |
 | [Listings that were mended or copied back stayed out of searches after a kill](mended-listings-stay-unsearchable.md) | Fixed |
 | [A merge of forked maps drops a template's alias](merge-drops-a-templates-alias.md) | Fixed |
@@ -295,6 +299,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A replaced server that returned put stale and deleted listings into scores](returned-server-skews-scores.md) | Fixed |
 | [A paused server gave a moment an old mapping and old aliases](returning-server-revives-an-old-definition.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
+| [A scoped user could block another's ids, and learn of hidden fields and listings](scope-gaps-in-ids-and-sources.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
 | [A scroll that began after a power cut lacked listings](scroll-after-a-power-cut-lacks-listings.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
@@ -417,6 +422,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One small edit in each of many indexes ended every server](roomy-deltas-kill-servers.md) | Fixed |
 | [A router that could not reach the first server ranked nothing](router-cut-off-from-the-root.md) | Fixed |
 | [Routers ran out of memory in an overload](routers-run-out-of-memory.md) | Fixed |
+| [The scrub leaked a byte of memory for each byte that it read](scrub-leaks-memory.md) | Fixed |
 | [Listings that shared many values stopped every index's writes](shared-values-stop-writes.md) | Fixed |
 | [A frozen group still failed a very large read](silent-group-fails-reads-of-healthy-ids.md) | Fixed |
 | [One phrase with slop ended every server, or a router](sloppy-phrases-fill-the-heap.md) | Fixed |
@@ -484,7 +490,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Open |
 | [Cold small servers are slow](k21-cold-small-servers.md) | Open |
-| [A leader that loses large packets evicts its sound followers](leader-without-large-packets.md) | Open |
 | [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
@@ -537,6 +542,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Bulks got 429s for a later request that there had not been](later-request-falsely-seen.md) | Fixed |
 | [After a leader's pause, the later of two edits was refused](later-write-is-refused-as-earlier.md) | Fixed |
 | [`latest` refused a snapshot that no round had followed](latest-refuses-a-fresh-snapshot.md) | Fixed |
+| [A leader that loses large packets evicts its sound followers](leader-without-large-packets.md) | Fixed |
 | [`load` refused the definition that it had created the index from](load-refuses-its-own-word-list.md) | Fixed |
 | [`latest` was refused for a log that was turned on after every server was replaced](log-turned-on-after-new-servers-refuses-latest.md) | Fixed |
 | [A relay took its one frozen server for a general shortage of time](lone-frozen-server-looks-like-strain.md) | Fixed |
@@ -581,6 +587,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Bulks of updates with retries refused one another](retried-updates-get-429.md) | Fixed |
 | [A lost server that returned under restored coordinators stood idle](returned-server-is-lost-again.md) | Fixed |
 | [A returning server failed a redefinition for a listing that had been mended](returning-server-fails-a-redefinition.md) | Fixed |
+| [A returning server lowered every cap](returning-server-lowers-every-cap.md) | Fixed |
 | [A rolling restart ends a scroll that has deferred listings](rolling-restart-ends-a-scroll.md) | Fixed |
 | [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Fixed |
 | [A router's failover had a quiet index shipped again, and its moments refused](router-failover-rescans-a-quiet-index.md) | Fixed |
@@ -596,6 +603,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Listings that had shrunk could fill a restoring router's heap](shrunk-listings-kill-a-restoring-router.md) | Fixed |
 | [A router dropped its requests on SIGTERM](sigterm-drops-requests.md) | Fixed |
 | [The placement simulator's leaders raced on one loop](simulated-leaders-share-a-loop.md) | Fixed |
+| [With six neighbours, a sudden load evicted live servers](six-neighbours-see-too-little.md) | Fixed |
 | [A slow clock gives a name to the newer of two indexes](slow-clock-gives-the-name-to-the-new-index.md) | Fixed |
 | [An overload of slow searches gave 503s and partial answers](slow-searches-overload-gives-503s.md) | Fixed |
 | [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
