@@ -151,6 +151,12 @@ public record WriteOp(
     return arrival == null ? null : arrival.fields();
   }
 
+  /** Whether it is a script's write or noop. Only those have a family. */
+  public boolean isScripted() {
+    Fields fields = fields();
+    return fields != null && fields.family() != 0;
+  }
+
   public Chain chain() {
     return new Chain(indexId, id, arrival == null ? 0 : arrival.nanos());
   }

@@ -179,7 +179,14 @@ final class Methods {
   }
 
   private static void ofStrings(String name, BiFunction<String, String, Object> body) {
-    add(String.class, name + "/1", (on, a, _) -> body.apply(on, Values.string(a[0])));
+    add(
+        String.class,
+        name + "/1",
+        (on, a, frame) -> {
+          String other = Values.string(a[0]);
+          frame.spend(Math.min(on.length(), other.length()));
+          return body.apply(on, other);
+        });
   }
 
   static boolean changesItsValue(String name) {

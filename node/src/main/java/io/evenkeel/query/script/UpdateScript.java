@@ -18,8 +18,15 @@ public final class UpdateScript {
 
   private static final String SOURCE = "_source";
 
-  /** What {@code ctx} has beside the source. A listing that is yet to be made has version 0. */
-  public record Context(String index, String id, long version, long nowMillis) {}
+  /** What {@code ctx} has beside the source. */
+  public record Context(String index, String id, long version, long nowMillis) {
+    /** That of a listing which is yet to be made. A stored one can have the external version 0. */
+    public static final long NO_VERSION = -1;
+
+    public boolean isNew() {
+      return version == NO_VERSION;
+    }
+  }
 
   /**
    * What a run has left.
@@ -97,7 +104,7 @@ public final class UpdateScript {
   public Edit run(ObjectNode listing, Context context, int mostWork) {
     ObjectNode ctx =
         StrictJson.newObject()
-            .put("op", context.version() == 0 ? "create" : "index")
+            .put("op", context.isNew() ? "create" : "index")
             .put("_index", context.index())
             .put("_id", context.id())
             .put("_version", context.version())

@@ -193,14 +193,10 @@ final class Sequencer {
       leader.barriers.raise(id, dates.cameAt());
       return Versions.conflict(before);
     }
-    if (op.condition() instanceof Condition.Unchanged) {
-      leader.barriers.raise(id, dates.cameAt());
-      touch(requireNonNull(before), requireNonNull(op.arrival()), Footprint.isPlain(op));
-      return new Receipt.Item(
-          Receipt.Fate.UPDATED, before.version(), before.seqNo(), before.term());
-    }
+    boolean unchanged = op.condition() instanceof Condition.Unchanged;
     Footprint footprint = leader.footprints.of(id, before);
-    Verdict verdict = judge(op, footprint);
+    // A script that has changed nothing might have, had it not seen a later write.
+    Verdict verdict = unchanged && !op.isScripted() ? Verdict.IN_TIME : judge(op, footprint);
     if (verdict == Verdict.VAGUE) {
       obstacle = Obstacle.VAGUE;
       return null;
@@ -208,6 +204,12 @@ final class Sequencer {
     if (verdict == Verdict.LATE) {
       refused.add(op.chain());
       return order.refusalOf(op, footprint);
+    }
+    if (unchanged) {
+      leader.barriers.raise(id, dates.cameAt());
+      touch(requireNonNull(before), requireNonNull(op.arrival()), Footprint.isPlain(op));
+      return new Receipt.Item(
+          Receipt.Fate.UPDATED, before.version(), before.seqNo(), before.term());
     }
     if (verdict == Verdict.SUPERSEDED) {
       // It is acknowledged with this entry, which follows those of the writes that replace it.

@@ -2,6 +2,7 @@ package io.evenkeel.rest.document;
 
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
@@ -54,13 +55,38 @@ final class Bases {
     }
     most = Math.clamp((long) MOST_BYTES * taken / Math.max(1, bytes), 1, MOST_UPDATES);
 
+    hold(bytes);
+    return List.copyOf(read.subList(0, taken));
+  }
+
+  /**
+   * Bases the first of the updates, or all, on the listings that were read for them, and returns
+   * those. A script's size does not tell how much it adds, so that is charged as it is made.
+   */
+  List<PendingAction> base(
+      List<PendingAction> updates, List<ReadResult> read, OpenIndex from, Indexes indexes) {
+    int taken = 0;
+    for (long grown = 0; taken < read.size() && grown < MOST_BYTES; taken++) {
+      PendingAction job = updates.get(taken);
+      ReadResult listing = read.get(taken);
+      job.step(() -> job.baseOn(listing, from, indexes));
+      long bytes = job.grownBytes();
+      if (bytes > 0) {
+        job.step(() -> hold(bytes));
+        grown += bytes;
+      }
+    }
+    most = taken < read.size() ? taken : most;
+    return updates.subList(0, taken);
+  }
+
+  private void hold(long bytes) {
     // A refusal by the claim itself would end the whole request, of which some may be applied.
     if (memory.shortfall(COPIES * bytes) > 0) {
       throw MemoryBudget.full();
     }
-    heldBytes = COPIES * bytes;
-    memory.addRegardless(heldBytes);
-    return List.copyOf(read.subList(0, taken));
+    heldBytes += COPIES * bytes;
+    memory.addRegardless(COPIES * bytes);
   }
 
   /** Gives back what the last read took, but for the listings that the response is to show. */

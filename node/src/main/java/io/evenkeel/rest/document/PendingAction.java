@@ -266,7 +266,8 @@ final class PendingAction {
         kind = WriteOp.Kind.CREATE;
         condition = Condition.NONE;
         if (changes.script() != null && changes.scriptsUpsert()) {
-          ScriptedEdit made = edit(changes.script(), 0, Json.parseObject(source));
+          ScriptedEdit made =
+              edit(changes.script(), UpdateScript.Context.NO_VERSION, Json.parseObject(source));
           source = made.writes() ? made.source().toArray() : null;
           outcome = made.writes() ? null : noop(-1, Versions.NO_SEQ_NO, 0);
         }
@@ -358,6 +359,13 @@ final class PendingAction {
             basis,
             // Under a later mapping, its numbers may have words.
             index.info().equals(index().info()) ? rerun : null);
+  }
+
+  /** How far a script has made the listing outgrow what was read and what was sent. */
+  long grownBytes() {
+    return !scripted || source == null
+        ? 0
+        : Math.max(0, source.length - action.body().length() - (base == null ? 0 : base.length));
   }
 
   /** How far the hashes of its words outweigh what its size has been charged for. */

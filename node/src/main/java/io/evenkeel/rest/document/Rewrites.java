@@ -275,14 +275,15 @@ public record Rewrites(
         } catch (RuntimeException e) {
           results.put(part.get(i).id(), Result.of(Errors.explain(e)));
         }
+        // A script can make far more than was read, so this cannot wait for the part's end.
+        if (heldBytes >= HELD_BYTES / 2 || from + i + 1 == found.size()) {
+          results.putAll(apply(target, actions));
+          actions.clear();
+          heldBytes = 0;
+        }
       }
       from += part.size();
       count = Math.max(FIRST_READ, Math.min(HELD_BYTES / 2 / largestBytes, 8 * part.size()));
-      if (heldBytes >= HELD_BYTES / 2 || from == found.size()) {
-        results.putAll(apply(target, actions));
-        actions.clear();
-        heldBytes = 0;
-      }
     }
     return results;
   }

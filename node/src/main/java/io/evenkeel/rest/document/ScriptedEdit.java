@@ -21,11 +21,11 @@ record ScriptedEdit(UpdateScript script, UpdateScript.Context context, UpdateScr
   }
 
   boolean writes() {
-    return edit.op().equals(context.version() == 0 ? "create" : "index");
+    return edit.op().equals(context.isNew() ? "create" : "index");
   }
 
   boolean deletes() {
-    return edit.op().equals("delete") && context.version() > 0;
+    return edit.op().equals("delete") && !context.isNew();
   }
 
   Bytes source() {

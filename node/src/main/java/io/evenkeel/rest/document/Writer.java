@@ -318,20 +318,14 @@ final class Writer {
 
     List<PendingAction> based = updates.subList(0, stored.size());
     try {
-      OpenIndex meant = index;
       if (!based.isEmpty()) {
         // An update may end with no write, so no leader would notice that its alias has moved.
         indexes.catchUpWithServers();
-        meant = stillMeant(based);
+        OpenIndex meant = stillMeant(based);
         if (meant == null) {
           return false;
         }
-      }
-      for (int i = 0; i < based.size(); i++) {
-        PendingAction job = based.get(i);
-        ReadResult listing = stored.get(i);
-        OpenIndex from = meant;
-        job.step(() -> job.baseOn(listing, from, indexes));
+        based = bases.base(based, stored, meant, indexes);
       }
       int end =
           based.size() < updates.size() ? jobs.indexOf(updates.get(based.size())) : jobs.size();

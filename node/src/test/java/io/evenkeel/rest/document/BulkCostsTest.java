@@ -3,11 +3,14 @@ package io.evenkeel.rest.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.query.script.ScriptText;
+import io.evenkeel.query.script.UpdateScript;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
+import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import java.util.ArrayList;
@@ -22,10 +25,10 @@ class BulkCostsTest {
   private static final byte[] LARGE =
       ("{\"text\":\"" + " ".repeat(400_000) + "\"}").getBytes(UTF_8);
 
+  private static final String GROW = "def t = ctx._source.text; t += t; ctx._source.text = t + t";
+
   private final PlayedCluster cluster =
-      new PlayedCluster(
-          this::write,
-          id -> new ReadResult.Found(new Listing(1, 0, id, LARGE, 1, false, 1, 1, 1, Owner.of(0))));
+      new PlayedCluster(this::write, id -> new ReadResult.Found(large(id)));
   private final List<String> sent = new ArrayList<>();
   private long mostChargedBytes;
   private long leastChargedBytes = Long.MAX_VALUE;
@@ -75,6 +78,43 @@ class BulkCostsTest {
     assertThat(leastChargedBytes).isPositive();
     assertThat(mostChargedBytes).isLessThan(4 << 20);
     assertThat(cluster.memory().usedBytes()).isZero();
+  }
+
+  @Test
+  void whatScriptsAddIsChargedAndSentAFewAtATime() {
+    assertThat(apply(30, Action.Type.UPDATE, _ -> "{\"script\": \"" + GROW + "\"}"))
+        .containsOnly(200);
+
+    assertThat(sent).isEqualTo(IntStream.range(0, 30).mapToObj(i -> "id" + i).toList());
+    assertThat(mostChargedBytes).isBetween(16L << 20, 32L << 20);
+    assertThat(cluster.memory().usedBytes()).isZero();
+  }
+
+  @Test
+  void aScriptWhoseListingHasNoRoomIsRefused() {
+    cluster.memory().new Claim().add(cluster.memory().capacityBytes() - 4L * LARGE.length);
+
+    assertThat(apply(1, Action.Type.UPDATE, _ -> "{\"script\": \"" + GROW + "\"}"))
+        .containsExactly(429);
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void anUpdateByQuerySendsWhatItsScriptHasMadeBeforeItMakesMore() {
+    String lastFails = GROW + "; if (ctx._id == 'id7') { ctx.op = 'fail' }";
+    cluster
+        .rewrites("jobs")
+        .edit(
+            IntStream.range(0, 8).mapToObj(i -> large("id" + i)).toList(),
+            _ -> true,
+            cluster.starts(),
+            new UpdateScript(new ScriptText(lastFails, StrictJson.newObject())));
+
+    assertThat(sent).hasSize(6);
+  }
+
+  private static Listing large(String id) {
+    return new Listing(1, 0, id, LARGE, 1, false, 1, 1, 1, Owner.of(0));
   }
 
   private List<Integer> apply(int count, Action.Type type, IntFunction<String> body) {

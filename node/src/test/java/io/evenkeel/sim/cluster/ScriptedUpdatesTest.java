@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripts through two routers at once, on a simulated cluster. */
@@ -144,6 +145,40 @@ class ScriptedUpdatesTest {
               .containsExactly(4, 2, 3);
           assertThat(ok("GET /ads/_search?sort=n").findValuesAsText("n"))
               .containsExactly("0", "3", "6", "9", "102", "105", "108");
+        });
+  }
+
+  @Test
+  void aListingAtTheExternalVersionZeroIsNoNewOne() {
+    play(
+        () -> {
+          IntStream.range(2, 5)
+              .forEach(
+                  id -> ok("PUT /ads/_doc/" + id + "?version=0&version_type=external {'n': 7}"));
+          String script = "{'script': {'source': '%s', 'params': {'delete': 'delete'}}}";
+          String delete = script.formatted("ctx.op = params.delete");
+
+          ok("POST /ads/_update/2 " + script.formatted("ctx._source.code = ctx.op"));
+          assertThat(ok("GET /ads/_source/2").path("code").asText()).isEqualTo("index");
+          assertThat(result("POST /ads/_update/3 " + delete)).isEqualTo("deleted");
+          assertThat(ok("POST /ads/_update_by_query?q=n:7 " + delete).path("deleted").asInt())
+              .isEqualTo(2);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n, 429", "code, 200"})
+  void aLateScriptGetsNoNoopFromALaterWrite(String setLater, int status) {
+    play(
+        () -> {
+          String update = "{'update': {'_id': '1'}}\n{'script': '%s'}\n";
+          String delay = update.formatted("ctx.op = null").repeat(200);
+          String guarded = "if (ctx._source.n == 9) { ctx._source.n++ } else { ctx.op = null }";
+          Supplier<Answer> early = send(0, "POST /ads/_bulk " + delay + update.formatted(guarded));
+          run.world.runFor(Duration.ofMillis(50));
+          ok("POST /ads/_update/1 {'doc': {'%s': 5}}".formatted(setLater));
+
+          assertThat(early.get().json().at("/items/200/update/status").asInt()).isEqualTo(status);
         });
   }
 
