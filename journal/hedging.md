@@ -57,6 +57,8 @@ Each figure is p50 / p99 in ms, of one run of the scale simulator with `--traced
 | All but the quick spare and passing over | 28 / 50 | 45 / 146 |
 | All, with seed 2 | 31 / 67 | 54 / 249 |
 | Seed 2, without passing over | 31 / 72 | 54 / 272 |
+| A new seed, 1003: before | 32 / 79 | 51 / 118 |
+| The same, with everything on this page | 29 / 62 | 46 / 93 |
 
 So early hedges gain about 5 ms at light load, and nothing that shows under load. Only a quarter to a third of them win, since most stalls last 4 ms.
 **What is left of the tail is the routers.** Six of four cores are 60% busy at 20,000 a second, so a slow spell saturates one, and its own clients wait whoever has its duty. `travel` is then the largest part of the tail.

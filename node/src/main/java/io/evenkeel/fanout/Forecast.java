@@ -1,6 +1,7 @@
 package io.evenkeel.fanout;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.stream.Collectors.groupingBy;
 
 import com.carrotsearch.hppc.IntDoubleHashMap;
 import io.evenkeel.fanout.FanOutTimes.Event;
@@ -40,6 +41,7 @@ final class Forecast {
   private final long nowNanos;
   private final IntDoubleHashMap finishNanos = new IntDoubleHashMap();
 
+  private final Map<Integer, List<Share>> sharesByOwner = new HashMap<>();
   private long medianNanos;
 
   /** If {@code starting}, the owners have yet to be asked for their own shares. */
@@ -116,12 +118,13 @@ final class Forecast {
         var _ = relieves(owner, Double.MAX_VALUE, avoided, standIns);
       }
     }
+    double soonestNanos = latestFirst.isEmpty() ? 0 : finishNanos(latestFirst.getLast());
     int left = Math.max(1, latestFirst.size() / OWNERS_PER_RELIEVED);
     for (int owner : latestFirst) {
       boolean eager = peers.budget.slack() > 0 || capacityOf(owner) < SLOW * peers.medianCapacity;
       double byNanos = finishNanos(owner) - peers.timing.hedging().marginNanos(medianNanos, eager);
       if (left > 0
-          && byNanos > 0
+          && byNanos > soonestNanos
           && !avoided.contains(peers.address(owner))
           && !peers.get(owner).isDueForTrial(nowNanos)
           && relieves(owner, byNanos, avoided, standIns)) {
@@ -137,7 +140,10 @@ final class Forecast {
   private boolean relieves(
       int owner, double byNanos, Set<Address> avoided, Map<Share, Integer> standIns) {
     ClusterMap map = peers.map();
-    List<Share> shares = cut.shares().stream().filter(share -> share.owner() == owner).toList();
+    if (sharesByOwner.isEmpty()) {
+      sharesByOwner.putAll(cut.shares().stream().collect(groupingBy(Share::owner)));
+    }
+    List<Share> shares = sharesByOwner.getOrDefault(owner, List.of());
     var covers = new CoverChoice(map, shares);
     IntDoubleHashMap before = finishNanos.clone();
     Map<Share, Integer> chosen = new HashMap<>();

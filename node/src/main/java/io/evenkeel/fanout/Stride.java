@@ -22,7 +22,7 @@ final class Stride {
   private long neededAtNanos;
 
   Stride(Clock clock, FanOutTiming timing) {
-    nanosPerTick = timing.strideNanos();
+    nanosPerTick = Math.max(1, timing.strideNanos());
     this.clock = clock;
   }
 

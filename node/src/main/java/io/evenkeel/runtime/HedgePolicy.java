@@ -27,6 +27,8 @@ public record HedgePolicy(Allowance eager, Allowance thrifty, long stoppedNanos,
   /** That of a request with which no other can be compared. */
   public static final long NO_USUAL = -1;
 
+  private static final long LEAST_CHECK_NANOS = 500_000;
+
   /** A relay that answers pings is mostly waiting for its servers, as a spare would be. */
   private static final int RELAY_LEEWAY = 3;
 
@@ -125,7 +127,7 @@ public record HedgePolicy(Allowance eager, Allowance thrifty, long stoppedNanos,
 
   /** How often requests are worth looking at. */
   public long checkNanos(double slack) {
-    return (slack > 0 ? eager : thrifty).graceNanos / 2;
+    return Math.max(LEAST_CHECK_NANOS, (slack > 0 ? eager : thrifty).graceNanos / 2);
   }
 
   /**
