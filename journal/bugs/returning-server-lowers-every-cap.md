@@ -14,12 +14,13 @@ Leaders then began to claim room as soon as the real counts came, while the bank
 
 A third cause came out behind those. When the real counts came, every sum rose by a quarter, which the bank took for a load. So it called in the credit of every rare word, and edits waited for it. A change in the number of servers is now no trend.
 
-| Slowest write in three restarts, one run each | s |
+| Slowest write in a run of three restarts | s |
 |---|--:|
 | Before | 3.1 |
 | Claims wait for the bank's answer (after kills, not clean stops) | 1.6 |
 | And no zeros are reported | 1.3 and 1.9 |
 | And a return is no load | 0.7 and 3.0 |
+| Nor to the steward | 0.4 and 0.5, with none refused |
 
 Five servers of 5,000 listings, two routers and the client shared four cores of a busy machine.
 The 3.0 s came after green, when seven writes waited for the credit of one word, and no listing moved. Its cause was not found. The steward, too, took a return for a load, and so moved nothing for 2 s. That is mended, but was over by then.
