@@ -43,6 +43,24 @@ Five rates of nine are within 20%. From 8,000 to 14,000 a step's p99 is set by i
 | A deviation of 22% in speed | 289; 725; 942 |
 | Spells of 0.3 s every 10 s at 4 times | 209; 500; 561, but 252 at 4,000 |
 
+## What it then said
+
+These have trios, all threads on the oldest frame, early hedges, and 20 writes a second for each server. Steps are of 1 to 6 s, so none shows a rate holding.
+
+| Cluster | Searches/s | p50 / p99 ms |
+|---|--:|---|
+| 48 servers of two cores, with frames routed by forecast, two seeds | 2,000 | 29 / 63; 30 / 58 |
+| The same, the first 4 s | 20,000 | 67 / 175; 82 / 289 |
+| The same, the next 4 s | 20,000 | 45 / 96; 60 / 139 |
+| 144 of four cores, and 15 routers of eight, in two seconds | 30,000 | 56 / 688; 60 / 1,311 |
+| The same, in the second in which two servers die | 30,000 | 58 / 1,819, and 2,002 refused |
+| 2,000 of four cores, and 210 routers of eight, still with the rota | 8,000 | 89 / 229 |
+| The same, in the next second | 30,000 | 264 / 725, and only 9,909 answered |
+
+On 144 and 2,000 servers the tail is between routers, not on the servers. One router of the 15 is three times as slow. It gets an equal part of the clients, and is short of cores even at 10,000 a second.
+On 2,000 at 8,000 a second, the roots sent 505,000 requests a second, and a search in the tail spent 145 ms travelling and 4 on a server.
+That run filled 18 GB, and took 9 minutes to start and over 20 for its second at 30,000. It was stopped before 20 servers were to die.
+
 ## A run that did not repeat
 
 With assertions on, `Extents` looks up native addresses, which differ between runs, and its steps were charged. Five steps at a server's start were enough to change a run. It is no longer metered.

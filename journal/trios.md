@@ -43,6 +43,7 @@ So better routing took away most of the gain at the peak. What is left is 10 to 
 | A server lost | 1.246 | 1.280 |
 | A quarter more servers, while they fill | 1.493 | 1.503 |
 
+On 200 servers with trios, hollowing peaked at 1.242, and the loss of two servers at 1.292. That grows with the cluster, and was not run on 2,000.
 Trios moved 2 to 26% more listings. In the scale simulator, a lost server of 48 with 4,000 listings had its copies back within 8 s in both layouts. Its listings had moved after 20 s, and with trios after 22.
 Large copies were not timed. With trios a leader may send two at once, and not one.
 
@@ -73,6 +74,7 @@ a tenth of 288 took 103 to 124 swaps in 8 to 11 rounds, and a quarter 10 to 20. 
 | A wide layout of 48; of 150 | 7.6; 9.9 | 3.7 for 44% of all copies; 3.9 for 59% |
 
 The last column is from a version in the coordinator. That was dropped, since it knows no words: it could take a level word's room, and undo a regrouping for ever. The steward proves each swap from six servers' counts.
+With the ten minutes cut to 4 s and the check of disks left out, 30 simulated servers of 2,000 listings made 12 swaps in two minutes. No request failed, and write p99 rose from about 45 ms to up to 129.
 
 ## What went wrong
 
