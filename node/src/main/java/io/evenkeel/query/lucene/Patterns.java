@@ -108,10 +108,29 @@ public final class Patterns {
     double first = size(part.exp1);
     double second = size(part.exp2);
     return switch (part.kind) {
-      case REGEXP_REPEAT_MIN, REGEXP_REPEAT_MINMAX -> first * Math.max(part.min + 1.0, part.max);
+      case REGEXP_REPEAT_MIN, REGEXP_REPEAT_MINMAX -> {
+        // Copies that can be skipped are each linked to all that follow.
+        double links = mayBeEmpty(part.exp1) ? (double) part.min * part.min : 0;
+        yield first * Math.max(links, Math.max(part.min + 1.0, part.max));
+      }
+      case REGEXP_INTERVAL -> 2.0 * Math.max(part.digits, Integer.toString(part.max).length());
       case REGEXP_INTERSECTION -> first * second;
       case REGEXP_STRING -> Math.max(1, part.s.length());
       default -> Math.max(1, first + second);
+    };
+  }
+
+  /** False only if the part surely does not fit the empty text. */
+  private static boolean mayBeEmpty(RegExp part) {
+    return switch (part.kind) {
+      case REGEXP_CHAR, REGEXP_CHAR_RANGE, REGEXP_CHAR_CLASS, REGEXP_ANYCHAR, REGEXP_INTERVAL ->
+          false;
+      case REGEXP_STRING -> part.s.isEmpty();
+      case REGEXP_UNION -> mayBeEmpty(part.exp1) || mayBeEmpty(part.exp2);
+      case REGEXP_CONCATENATION, REGEXP_INTERSECTION ->
+          mayBeEmpty(part.exp1) && mayBeEmpty(part.exp2);
+      case REGEXP_REPEAT_MIN, REGEXP_REPEAT_MINMAX -> part.min == 0 || mayBeEmpty(part.exp1);
+      default -> true;
     };
   }
 

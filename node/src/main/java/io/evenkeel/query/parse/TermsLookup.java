@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Where a {@code terms} query finds its values: in a field of one listing, of any index. */
 public record TermsLookup(String index, String id, String path) {
+  /** The limit on a body does not bound values that are looked up, so that on clauses does. */
+  private static final int CHARS_PER_CLAUSE = 16 << 10;
+
   /** Ends a parsing that lacks a lookup's values. Whoever cannot read them passes it on. */
   public static final class Needed extends ApiException {
     private static final long serialVersionUID = 1;
@@ -27,14 +30,18 @@ public record TermsLookup(String index, String id, String path) {
     }
   }
 
-  static List<String> values(Options options, Circumstances circumstances) {
+  static List<String> values(Options options, ParseContext context) {
     var lookup = new TermsLookup(options.text("index"), options.text("id"), options.text("path"));
     options.get("routing"); // The id alone finds a listing.
     options.allowOnly("store", "false");
     options.finish();
-    List<String> values = circumstances.lookedUp().get(lookup);
+    List<String> values = context.circumstances().lookedUp().get(lookup);
     if (values == null) {
       throw new Needed(lookup);
+    }
+    long chars = values.stream().mapToLong(value -> Long.BYTES + value.length()).sum();
+    for (long counted = CHARS_PER_CLAUSE; counted <= chars; counted += CHARS_PER_CLAUSE) {
+      context.countClause();
     }
     return values;
   }

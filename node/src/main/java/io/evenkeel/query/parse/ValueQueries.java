@@ -88,9 +88,7 @@ final class ValueQueries {
       throw options.error("needs an array of values, or a lookup, for [" + path + "]");
     }
     List<String> values =
-        given.isArray()
-            ? options.texts(path)
-            : TermsLookup.values(options.object(path), context.circumstances());
+        given.isArray() ? options.texts(path) : TermsLookup.values(options.object(path), context);
     Mapped.Leaf field = context.searchable(path);
     return field == null ? Node.NONE : anyOf(field, limited(options, values));
   }

@@ -34,6 +34,39 @@ class ForgivingSearchesTest {
   }
 
   @Test
+  void repeatsThatAreDearToBuildAreRefusedByTheirSize() {
+    play(
+        () -> {
+          for (String pattern : List.of("(a*){100}", "((a|()){9}b?){9}", "<100-999>{0,400}")) {
+            String search =
+                "POST /ads/_search {'query': {'regexp': {'firm': '%s'}}}".formatted(pattern);
+            assertThat(run.send(0, Caller.LOCAL, search).get().json().toString())
+                .contains("with its repeats written out");
+          }
+          assertThat(matches("{'regexp': {'firm': '([a-e]?){20}r(a?b){0,500}'}}"))
+              .containsExactly("4");
+        });
+  }
+
+  @Test
+  void eachUseOfALookupCountsAsClausesByItsValues() {
+    play(
+        () -> {
+          ok("PUT /users {'mappings': {'dynamic': false}}");
+          ok("PUT /users/_doc/7 {'n': [%s2]}".formatted("10000000,".repeat(65_000)));
+          String lookup = "{'terms': {'needs': {'index': 'users', 'id': '7', 'path': 'n'}}},";
+          String uses = "{'bool': {'should': [%s{'match_none': {}}]}}";
+
+          assertThat(matches(uses.formatted(lookup.repeat(15)))).containsExactly("1");
+          assertThat(
+                  status(
+                      "POST /ads/_search {'query': %s}"
+                          .formatted(uses.formatted(lookup.repeat(20)))))
+              .isEqualTo(400);
+        });
+  }
+
+  @Test
   void aSetOfTermsMustMeetEachListingsOwnNumber() {
     play(
         () -> {
