@@ -89,10 +89,10 @@ final class RocksScraps {
     }
   }
 
-  /** Reads on from the first listing that is under its own key. */
+  /** Reads on from the first listing that is under its own key, or piece of a dictionary. */
   private void readFragment(ByteBuffer fragment) {
     IntStream.range(0, fragment.limit())
-        .filter(at -> fragment.get(at) == 1 && isAListingsRow(fragment.position(at + 1)))
+        .filter(at -> fragment.get(at) == 1 && isAKnownRow(fragment.position(at + 1)))
         .findFirst()
         .ifPresent(at -> readSteps(fragment.position(at)));
   }
@@ -106,13 +106,14 @@ final class RocksScraps {
         });
   }
 
-  private static boolean isAListingsRow(ByteBuffer bytes) {
+  private static boolean isAKnownRow(ByteBuffer bytes) {
     try {
       byte[] key = RocksBytes.take(bytes, RocksBytes.length(bytes));
       byte[] value = RocksBytes.take(bytes, RocksBytes.length(bytes));
       return Keys.isOfKind(key, Keys.LISTING)
-          && Arrays.equals(
-              key, Keys.listing(Keys.slotOf(key), RecordStore.LISTING.decodeAsStored(value)));
+          ? Arrays.equals(
+              key, Keys.listing(Keys.slotOf(key), RecordStore.LISTING.decodeAsStored(value)))
+          : Keys.isDictionary(key);
     } catch (BufferUnderflowException | MalformedException _) {
       return false;
     }

@@ -72,7 +72,7 @@ public final class GroupRepair {
     byte[] end = Keys.of(slot, kind + 1);
     try (Disk.Cursor cursor = store.cursor(Keys.movedTo(slot, from), end)) {
       long left = bytes;
-      for (Disk.Row row; (row = cursor.next()) != null; left -= row.value().length) {
+      for (Disk.Row row; (row = cursor.next()) != null; ) {
         if (Keys.isHeader(row.key())) {
           continue;
         }
@@ -80,6 +80,7 @@ public final class GroupRepair {
           return new Page(listings, confirmed, row.key());
         }
         Listing stored = store.listingIn(row.value());
+        left -= stored.bytes(); // It is sent as JSON, which can be a thousand times its row.
         add(
             inSpares
                 ? stored

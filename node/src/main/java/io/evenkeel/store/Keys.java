@@ -174,7 +174,7 @@ public final class Keys {
     return of(DICTIONARIES, PIECE, numbers);
   }
 
-  static boolean isDictionary(byte[] key) {
+  public static boolean isDictionary(byte[] key) {
     return isOfKind(key, PIECE) && slotOf(key) == DICTIONARIES;
   }
 

@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -228,6 +229,51 @@ class CompressionTest {
     try (RecordStore store = open("records")) {
       assertThat(store.compressor.dictionaryOf(INDEX).content()).isEqualTo(content);
       assertThat(read(store)).isEqualTo(written);
+    }
+  }
+
+  @Test
+  void aBadByteInADictionaryThatOnlyTheLogHasCostsNoListing() throws IOException {
+    ZstdDictionary dictionary;
+    try (RecordStore other = openAt("other", 17)) {
+      fill(other);
+      train(other);
+      dictionary = other.compressor.dictionaryOf(INDEX);
+    }
+    try (RecordStore store = openAt("records", 17)) {
+      // As after a crash that comes before the flush which the trainer asks for.
+      RecordStore.writeNow(store.disk(), DictionaryRows.stepsToStore(dictionary));
+      store.compressor.add(dictionary);
+      fill(store);
+    }
+    Path log = files(".log").getLast();
+    byte[] bytes = Files.readAllBytes(log);
+    var start = new String(dictionary.content(), 0, 16, ISO_8859_1);
+    bytes[new String(bytes, ISO_8859_1).indexOf(start)] ^= 1;
+    Files.write(log, bytes);
+
+    try (RecordStore store = open("records");
+        var spares = new RescuedCopy(store, 0, INDEX).spares()) {
+      assertThat(spares.filter(each -> each.hasSource(written.get(each.id()).getBytes(UTF_8))))
+          .hasSize(LISTINGS);
+    }
+  }
+
+  @Test
+  void aPageForMendingIsMeasuredAsItIsSent() {
+    try (RecordStore store = openAt("records", 17)) {
+      var steps = new ArrayList<>(RecordStore.begin(0, STATE));
+      for (int i = 0; i < LISTINGS; i++) {
+        Listing blank = listing(i).cutTo(_ -> new byte[10_000]);
+        steps.addAll(GroupRepair.rowsOf(store.compressor::encode, 0, blank));
+      }
+      RecordStore.writeNow(store.disk(), steps);
+      var repair = new GroupRepair(store, 0, FilledStore.logOf(store, 0));
+
+      GroupRepair.Page page =
+          repair.page(STATE.applied().position(), false, GroupRepair.FIRST_PAGE, 50_000);
+
+      assertThat(page.listings().size()).isEqualTo(5);
     }
   }
 
