@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,21 @@ class PointsInTimeTest {
           run.cluster.servers.getFirst().startIfDown();
 
           assertThat(seen).hasSize(LISTINGS - 1).isEqualTo(expected);
+        });
+  }
+
+  @Test
+  @KnownBug(value = "point-in-time-by-from-skips", failsAt = "the two pages")
+  void aDeleteOnAnEarlierPageHidesNoListingFromPagesByFrom() {
+    play(
+        () -> {
+          String pit = open();
+          String search = "'sort': ['_id'], 'size': %d, 'from': ".formatted(LISTINGS / 2);
+          var seen = new ArrayList<>(ids(page(pit, search + 0)));
+          ok("DELETE /jobs/_doc/" + seen.getFirst());
+          seen.addAll(ids(page(pit, search + LISTINGS / 2)));
+
+          assertThat(seen).as("the two pages").hasSize(LISTINGS).doesNotHaveDuplicates();
         });
   }
 
