@@ -145,14 +145,29 @@ public sealed interface Command {
    * @param expected the mapping version of every index, by its id
    * @param redefined new definitions, by id. Each raises the mapping version, even if it is the
    *     same
+   * @param seal it is rejected unless this still stands, and lifts it
    */
   record ChangeIndexes(
       long requestId,
       Map<Long, Integer> expected,
       @Nullable NewIndex created,
       Map<Long, String> redefined,
-      List<Long> deleted)
+      List<Long> deleted,
+      @Since(Seal.LEVEL) @Nullable Seal seal)
       implements Order {
+    public ChangeIndexes(
+        long requestId,
+        Map<Long, Integer> expected,
+        @Nullable NewIndex created,
+        Map<Long, String> redefined,
+        List<Long> deleted) {
+      this(requestId, expected, created, redefined, deleted, null);
+    }
+
+    public ChangeIndexes under(Seal standing) {
+      return new ChangeIndexes(requestId, expected, created, redefined, deleted, standing);
+    }
+
     public record NewIndex(String name, String definition, long createdMillis) {}
   }
 

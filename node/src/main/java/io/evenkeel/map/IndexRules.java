@@ -50,6 +50,8 @@ final class IndexRules {
         IndexInfo.mappingVersions(draft.indexes).equals(command.expected()),
         CONFLICT,
         "the indexes have changed");
+    Seal seal = command.seal();
+    unless(seal == null || draft.hasEntry(seal.key()), CONFLICT, "the seal was lifted");
     List<IndexInfo> next = redefined(command.redefined());
     next.removeIf(index -> command.deleted().contains(index.id()));
     NewIndex created = command.created();
@@ -66,6 +68,9 @@ final class IndexRules {
               draft.version(), created.name(), created.definition(), 1, created.createdMillis()));
     }
     take(next);
+    if (seal != null) {
+      draft.setEntry(seal.lift());
+    }
     recentRequests.add(command.requestId());
     if (recentRequests.size() > REQUESTS_REMEMBERED) {
       recentRequests.removeFirst();

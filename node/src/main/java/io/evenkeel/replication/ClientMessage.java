@@ -51,6 +51,11 @@ public sealed interface ClientMessage extends Message.OfListings {
       return numbers.length == 0 && settled.isEmpty() && stage != Stage.WITHDRAWN;
     }
 
+    /** Whether it asks for a deletion of its index: see {@link DocumentClient#settleAll}. */
+    public boolean asksForLaterWrites() {
+      return settlesAll() && settler != null && settler.yields() && deleting == null;
+    }
+
     /** Whether it logs nothing: it settles all ids, or some for a request that was refused. */
     public boolean isBarrier() {
       return ops.isEmpty() && (settled.isEmpty() || settler == null);

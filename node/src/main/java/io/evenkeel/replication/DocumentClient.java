@@ -57,6 +57,10 @@ public interface DocumentClient {
    * last entry was logged. Any listing's stamps can be compared with those for as long as the
    * request runs, whoever leads. It fails with the error of a group that did not.
    *
+   * <p>If the request yields and has no query, and the index is {@linkplain io.evenkeel.map.Seal
+   * sealed}, it fails with {@link WriteErrors#LATE} as soon as some group finds that a later
+   * request may have written to the index.
+   *
    * @param deleting the query of a delete, which no earlier write to that index is then to undo
    */
   CompletableFuture<Map<Integer, Stamps>> settleAll(

@@ -424,6 +424,11 @@ public final class Coordination {
     };
   }
 
+  /** Sends a command that nobody waits for, and that may be lost. */
+  public void submitUnwatched(Command command) {
+    var _ = coordinators.submit(command);
+  }
+
   /**
    * Has the coordinators note the intent of a request that has found nothing to change, or throws a
    * 503. If it returns true, the request must look again: an earlier one may just have been

@@ -156,7 +156,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                   new Admin(seen, coordination, refresher).routes(),
                   new Inspection(seen).routes(),
                   new Discovery(seen).routes(),
-                  new Aliases(seen, coordination).routes(),
+                  new Aliases(seen, coordination, documents).routes(),
                   new Analyze(seen).routes(),
                   new WriteEndpoints(seen, documents, refresher, writes).routes(),
                   reads.routes(),

@@ -103,7 +103,7 @@ class LogStoreTest {
 
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(layout))
         .as(layout)
-        .isEqualTo("17:-8668640111540698573");
+        .isEqualTo("17:-7868282989284238984");
   }
 
   @Test

@@ -307,6 +307,10 @@ final class PendingPart {
       fail(refused());
       return;
     }
+    if (part.asksForLaterWrites() && done.receipt().items().contains(Receipt.Item.LATE)) {
+      fail(WriteErrors.LATE);
+      return;
+    }
     var all = new ArrayList<WriteResult>(part.ops().size());
     for (Receipt.Item item : done.receipt().items()) {
       all.add(Versions.result(part.ops().get(all.size()), item, done.copies()));

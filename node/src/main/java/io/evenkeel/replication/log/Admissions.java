@@ -1,6 +1,9 @@
 package io.evenkeel.replication.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Seal;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Stage;
@@ -24,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -59,6 +63,9 @@ public final class Admissions {
 
   /** How many parts have had writes logged although room was short for them. */
   private long squeezedIn;
+
+  private Set<Long> sealed = Set.of();
+  private long sealedAsOfVersion;
 
   private final RouterClocks clocks = new RouterClocks();
   private final KeptWrites kept = new KeptWrites();
@@ -293,8 +300,19 @@ public final class Admissions {
     return null;
   }
 
-  private static @Nullable Obstacle raiseBarrier(
+  private @Nullable Obstacle raiseBarrier(
       Leader leader, Part part, Dates dates, Consumer<Verdict> router) {
+    if (part.asksForLaterWrites() && isSealed(part)) {
+      Dates.Verdict verdict =
+          leader.lastWrites.judge(part.indexId(), requireNonNull(part.settler()), dates);
+      if (verdict == Dates.Verdict.VAGUE) {
+        return Obstacle.VAGUE;
+      } else if (verdict == Dates.Verdict.LATE) {
+        var refusal = new Receipt(part.request(), List.of(Receipt.Item.LATE));
+        router.accept(new Verdict.Done(refusal, 0, null, null));
+        return null;
+      }
+    }
     long lastLoggedAt = leader.member.log().lastMarks().clockNanos();
     Stamps start =
         part.settler() == null || !part.settlesAll()
@@ -332,11 +350,25 @@ public final class Admissions {
     if (isOutdated(part)) {
       return Obstacle.OLD_MAPPING;
     }
+    if (part.asksForLaterWrites() && host.map.version() < attempt.mapVersion()) {
+      return Obstacle.NOT_LEADER; // It may lack the seal.
+    }
     if (!leader.admits()) {
       return Obstacle.TOO_FEW_REPLICAS;
     }
+    if (isSealed(part) && !part.isBarrier()) {
+      return Obstacle.OVERLOADED; // Its router sends it again for longer than a seal stands.
+    }
     boolean backlog = leader.member.log().unappliedBytes() > GROUP_BACKLOG_BYTES;
     return backlog || leader.congested() ? Obstacle.OVERLOADED : null;
+  }
+
+  private boolean isSealed(Part part) {
+    if (sealedAsOfVersion != host.map.version()) {
+      sealed = Seal.indexesIn(host.map.registry());
+      sealedAsOfVersion = host.map.version();
+    }
+    return sealed.contains(part.indexId());
   }
 
   private boolean hasMapping(Part part) {
@@ -449,6 +481,7 @@ public final class Admissions {
 
     void logged(Receipt receipt) {
       logged = true;
+      leader.lastWrites.note(part, dates());
       Waitlist waitlist = waitlists.isEmpty() ? null : waitlists.get(new Lane(part));
       if (waitlist != null) {
         waitlist.logged(part);

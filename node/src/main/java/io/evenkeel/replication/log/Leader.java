@@ -60,6 +60,7 @@ public final class Leader implements Leading {
   final Barriers barriers;
   final RecentStamps recent;
   final AbsentIndexes absent;
+  final LastWrites lastWrites;
   private final CopyBudget copies;
   private final Host host;
   private final GroupLog log;
@@ -102,6 +103,7 @@ public final class Leader implements Leading {
     barriers = new Barriers(clockNanos());
     recent = new RecentStamps(barriers.leadsSince);
     absent = new AbsentIndexes(this);
+    lastWrites = new LastWrites(log.lastMarks().clockNanos());
     member.deletes.assumeUntold(indexesThatMayHaveHadDeletes());
     joins = new Joins(member);
     moves = new Moves(member, this);
@@ -147,6 +149,7 @@ public final class Leader implements Leading {
     host.loop.requireInLoop();
     cutoff = log.last().position();
     absent.followMap();
+    lastWrites.keepOnly(id -> host.map.index(id) != null);
   }
 
   /**

@@ -120,7 +120,8 @@ public final class Admin {
     IndexExpression doomed = IndexExpression.of(request.params()).withoutAliases().withUnrestored();
     indexes.change(
         new Intent(request.arrived(), Wishes.toDelete(doomed.parts())),
-        request.permit(),
+        request,
+        refresher.documents(),
         change -> doomed.select(change.before()).forEach(change::delete));
     return RestResponse.ok(acknowledged());
   }

@@ -9,6 +9,7 @@ import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.Intent;
+import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
@@ -21,7 +22,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The endpoints that change and show the indexes' other names. */
-public record Aliases(Indexes indexes, Coordination coordination) {
+public record Aliases(Indexes indexes, Coordination coordination, DocumentClient documents) {
   private static final int MOST_ACTIONS = 1_000;
 
   public List<Route> routes() {
@@ -118,7 +119,8 @@ public record Aliases(Indexes indexes, Coordination coordination) {
     boolean restored = request.params().flag("restored", false);
     indexes.change(
         new Intent(request.arrived(), Wishes.toChangeAliases(actions)),
-        request.permit(),
+        request,
+        documents,
         change -> {
           if (restored) {
             change.restoresAliases();

@@ -15,6 +15,7 @@ import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Wish;
 import io.evenkeel.replication.Condition.NoIndex;
 import io.evenkeel.replication.Condition.Unchanged;
+import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
@@ -257,7 +258,7 @@ public final class Indexes {
       if (intent == null) {
         intent = new Intent(request, Wishes.toCreateByWriting(name, definition.aliases()));
       }
-      if (submit(change, intent, permit)) {
+      if (submit(change, intent, permit, command -> command)) {
         return true;
       }
     }
@@ -369,6 +370,19 @@ public final class Indexes {
 
   /** Plans a change and makes it, planning again for as long as another comes between. Blocks. */
   void change(Intent intent, Permit permit, Consumer<CatalogChange> plan) {
+    change(intent, permit, plan, command -> command);
+  }
+
+  /** The same for a request that may delete indexes, which gives way to later writes. */
+  void change(
+      Intent intent, RestRequest request, DocumentClient documents, Consumer<CatalogChange> plan) {
+    Permit permit = request.permit();
+    try (var deletion = new Deletion(coordination, documents, request.arrived())) {
+      change(intent, permit, plan, command -> deletion.sealed(command, intent, permit));
+    }
+  }
+
+  private void change(Intent intent, Permit permit, Consumer<CatalogChange> plan, LastStep last) {
     catchUp();
     Supplier<CatalogChange> planned =
         () -> {
@@ -380,7 +394,7 @@ public final class Indexes {
     do {
       change = coordination.plan(intent, permit, planned);
       permit.require(); // After the catalog was read, so that no later index is in the plan.
-    } while (!submit(change, intent, permit));
+    } while (!submit(change, intent, permit, last));
   }
 
   /** The same for a step of the cluster's own work. */
@@ -392,10 +406,16 @@ public final class Indexes {
     return new CatalogChange(whole.catalog(), coordination.map().featureLevel());
   }
 
-  private boolean submit(CatalogChange change, Intent intent, Permit permit) {
+  /** Gives the command to submit for a checked one, or null to have it planned again. */
+  private interface LastStep {
+    Command.@Nullable ChangeIndexes before(Command.ChangeIndexes command);
+  }
+
+  private boolean submit(CatalogChange change, Intent intent, Permit permit, LastStep last) {
     Command.ChangeIndexes command = change.command();
     proposals().check(command, change.before().infos());
-    return refuseInvalid(coordination.submit(command, intent, permit)).isEmpty();
+    Command.ChangeIndexes ready = last.before(command);
+    return ready != null && refuseInvalid(coordination.submit(ready, intent, permit)).isEmpty();
   }
 
   private Proposals proposals() {

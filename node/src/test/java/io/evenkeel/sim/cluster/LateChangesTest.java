@@ -1,9 +1,11 @@
 package io.evenkeel.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
+import io.evenkeel.map.Seal;
 import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,7 +109,7 @@ class LateChangesTest {
               "PUT /a/_settings {'max_result_window': 50}",
               "PUT /a/_settings {'index.refresh_interval': '5s'}");
           made(holdup, TEMPLATE.formatted("x*"), TEMPLATE.formatted("x*"));
-          made(holdup, "DELETE /d", "PUT /d/_doc/3 {'z': 1}");
+          made(holdup, "DELETE /d", "PUT /e/_doc/3 {'z': 1}");
         });
   }
 
@@ -189,12 +191,105 @@ class LateChangesTest {
   }
 
   @Test
-  @KnownBug(value = "waiting-deletion-takes-later-writes", failsAt = "the later write")
   void aDeletionThatWaitsTakesNoLaterWrite() {
     play(
         () -> {
           race(Holdup.CUT_OFF, "DELETE /a", "PUT /a/_doc/1 {}");
           assertThat(send(1, "GET /a/_doc/1").get().status()).as("the later write").isEqualTo(200);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BEGUN", "CUT_OFF", "ELECTION"})
+  void norDoesAnyOtherKindOfDeletion(Holdup holdup) {
+    play(
+        () -> {
+          int id = 0;
+          for (String deletion :
+              List.of(
+                  "DELETE /a*,b",
+                  "POST /_aliases {'actions': [{'remove_index': {'index': 'b'}}]}")) {
+            String listing = "/b/_doc/" + id++;
+            assertThat(race(holdup, deletion, "PUT " + listing + " {}").status()).isEqualTo(429);
+
+            assertThat(send(1, "GET " + listing).get().status()).isEqualTo(200);
+            assertThat(send(1, "PUT /a/_doc/1 {}").get().status()).isIn(200, 201);
+            assertThat(seals()).isEmpty();
+          }
+        });
+  }
+
+  @Test
+  void aDeletionThatWaitsTakesEarlierWrites() {
+    play(
+        () -> {
+          assertThat(send(1, "PUT /a/_doc/1 {}").get().status()).isEqualTo(201);
+
+          made(Holdup.CUT_OFF, "DELETE /a", "PUT /b/_doc/1 {}");
+        });
+  }
+
+  @Test
+  void aPromptDeletionIsMadeUnderAFeed() {
+    play(
+        () -> {
+          Supplier<Answer> deletion = null;
+          for (int i = 0; i < 100; i++) {
+            var _ = send(1, "PUT /a/_doc/%d {'f%d': 1}".formatted(i, i / 30));
+            deletion = i == 50 ? send(0, "DELETE /a") : deletion;
+            run.world.runFor(Duration.ofMillis(10));
+          }
+
+          assertThat(requireNonNull(deletion).get().status()).isEqualTo(200);
+          assertThat(send(1, "GET /a/_doc/0").get().status()).isEqualTo(404);
+          assertThat(seals()).isEmpty();
+        });
+  }
+
+  @Test
+  void onlyAPromptDeletionGoesOnWithoutAGroup() {
+    play(
+        () -> {
+          run.cluster.servers.subList(0, 2).forEach(ServerProcess::kill);
+
+          assertThat(race(Holdup.CUT_OFF, "DELETE /a").status()).isEqualTo(503);
+          run.pass(5);
+          assertThat(send(0, "DELETE /a").get().status()).isEqualTo(200);
+          run.cluster.servers.forEach(ServerProcess::startIfDown);
+          run.pass(20);
+        });
+  }
+
+  @Test
+  void aSealWhoseRouterStopsHoldsWritesForSecondsAndErasesNone() {
+    play(
+        () -> {
+          var router = run.cluster.routers.getFirst().node;
+          Supplier<Answer> deletion = send(0, "DELETE /a");
+          assertThat(run.world.runUntil(() -> !seals().isEmpty(), Duration.ofSeconds(1))).isTrue();
+          router.pause();
+          run.pass(1);
+
+          assertThat(send(1, "PUT /a/_doc/1 {}").get().status()).isEqualTo(201);
+          assertThat(seals()).as("when the write was acknowledged").isEmpty();
+          router.resume();
+
+          assertThat(deletion.get().status()).isNotEqualTo(200);
+          assertThat(send(1, "GET /a/_doc/1").get().status()).isEqualTo(200);
+        });
+  }
+
+  @Test
+  @KnownBug(value = "given-up-reindex-overwrites-later-writes", failsAt = "the later write")
+  void aReindexThatWaitsOverwritesNoLaterWrite() {
+    String reindex = "POST /_reindex {'source': {'index': 'jobs'}, 'dest': {'index': 'a'}}";
+    play(
+        () -> {
+          race(Holdup.UNREAD, reindex, "PUT /a/_doc/1 {'later': 1}");
+
+          assertThat(send(1, "GET /a/_doc/1").get().json().at("/_source/later").asInt())
+              .as("the later write")
+              .isEqualTo(1);
         });
   }
 
@@ -304,6 +399,10 @@ class LateChangesTest {
       run.cluster.coordinators.start(leader);
     }
     return got;
+  }
+
+  private List<Seal> seals() {
+    return Seal.in(run.cluster.map().registry());
   }
 
   private String catalog() {

@@ -1,0 +1,24 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Seal;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the seals whose routers have gone quiet, and which would hold writes back for ever. */
+final class StaleSeals {
+  /** Longer than a router waits for the groups. */
+  private static final long LIFE_NANOS = Duration.ofSeconds(6).toNanos();
+
+  private final Map<Seal, Long> firstSeenNanos = new HashMap<>();
+
+  List<Seal> in(ClusterMap map, long nowNanos) {
+    List<Seal> seals = Seal.in(map.registry());
+    firstSeenNanos.keySet().retainAll(seals);
+    return seals.stream()
+        .filter(seal -> nowNanos - firstSeenNanos.computeIfAbsent(seal, _ -> nowNanos) > LIFE_NANOS)
+        .toList();
+  }
+}
