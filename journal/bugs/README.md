@@ -11,7 +11,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
 | [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | No fix is possible |
 | [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Fixed, but for an assumption |
-| [A deletion that waits takes the writes that are acknowledged meanwhile](waiting-deletion-takes-later-writes.md) | Open |
+| [A reindex that was given up overwrites later writes](given-up-reindex-overwrites-later-writes.md) | Open |
+| [A deletion that waits takes the writes that are acknowledged meanwhile](waiting-deletion-takes-later-writes.md) | Fixed |
 | [The advice for a table with two columns of ids overwrote rows](advised-id-field-overwrites-namesakes.md) | Fixed |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A held-up write undoes later ones if its alias moves twice](alias-moved-twice-undoes-later-writes.md) | Fixed |

@@ -1,6 +1,6 @@
 # A deletion that waits takes the writes that are acknowledged meanwhile
 
-Status: open
+Status: fixed
 Kind: lost data
 
 **Found by** reading the [order of arrival](../order-of-arrival.md).
@@ -8,13 +8,19 @@ Kind: lost data
 **How it shows.** `DELETE /jobs` reaches a router that cannot reach the coordinators. The client gives up behind a proxy that hides the close, and writes through another router. The writes are acknowledged, the link returns, and the index is deleted with them.
 
 **Cause.** The coordinators order changes by their dates, and the groups order writes, but neither knows the other's. The requests did arrive in order, so this is not the first assumption of the guarantees.
-A reindex has no date either, since it overwrites by design for hours.
+A [reindex](given-up-reindex-overwrites-later-writes.md) has the same flaw.
 
-**A fix, not built.** Delete in two phases.
+| Option | Verdict |
+|---|---|
+| The coordinators refuse a deletion that is older than 0.5 s | It only narrows the loss, since an entry that a leader has taken can commit much later. It also refuses every deletion that waits out an election. |
+| A seal with a lease in every group's log | The lease must span a leader's change and the coordinators' clock. |
+| A seal in the map, on which the deletion is conditional | Chosen. A late commit is harmless, so the time after which a seal is lifted matters only to the writes that wait. |
 
-1. The router asks every group to *seal* the index, with the request's date and a lease of a few seconds. A leader that has logged a write to it from a later request, while the deletion has waited for over 0.5 s, refuses. Otherwise it logs the seal, and holds new writes.
-2. If all sealed, the router proposes the deletion, which the coordinators take only within the lease. The held writes then meet a missing index, as later writes should. If any refused, the seals are lifted and the deletion gets a 429.
+**Fix.** The router puts a seal in the map's registry. Leaders that have it hold writes to the index back, and answer a barrier with whether a later request has written to it. The coordinators take the deletion only while that seal stands.
+[The manual](../../docs/indexes.md#deleting-an-index) has the times.
 
-Only a deletion that has waited gives way, which lets an index be deleted under a feed. The hard parts are a lease that spans a leader's change and the coordinators' clock, and a group that is down, in which case a deletion must still work.
+**What is left.** A prompt deletion takes the writes of its first half second, which lets an index be deleted under a feed. It also goes on without a silent group, which lets one be deleted while a group is down.
+If that group is in fact running, cut off with another router, it acknowledges writes until it gets the map. Nobody can tell it from a dead one.
+At feature level 16 there are no seals.
 
-**Test.** `LateChangesTest.aDeletionThatWaitsTakesNoLaterWrite`.
+**Test.** `LateChangesTest.aDeletionThatWaitsTakesNoLaterWrite`, and the five that follow it.
