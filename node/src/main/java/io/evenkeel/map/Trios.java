@@ -20,12 +20,12 @@ public final class Trios {
   private static final int PER_SERVER = 3;
 
   /**
-   * Gives a server's groups different members, as in a small cluster. A word that was written only
-   * to the listings of a tenth of the servers is then levelled by moves, with no copies. It is off
-   * because covers cost three times as much. Turn it on, for all coordinators and servers, if
-   * clients choose listings by their server. See journal/trios.md.
+   * The property that turns trios on. They make a cover cost a third, which saves 10 to 17% of the
+   * servers' CPU. It is off because a word that was written only to the listings of a tenth to a
+   * third of the servers then stays above 1.3x until groups are copied. Turn it on, for all
+   * coordinators and servers, if no client chooses listings by their server. See journal/trios.md.
    */
-  private static final boolean WIDE = Boolean.getBoolean("evenkeel.wideGroups");
+  public static final String SWITCH = "evenkeel.trios";
 
   /** For each server, the other members of each of its groups. */
   private final IntArrayList[] partners;
@@ -47,7 +47,7 @@ public final class Trios {
             .filter(state -> state == ServerInfo.State.UP || state == ServerInfo.State.DOWN)
             .count();
     size =
-        WIDE || staying <= MOST_SERVERS_WITHOUT
+        !Boolean.getBoolean(SWITCH) || staying <= MOST_SERVERS_WITHOUT
             ? 0
             : (int) Math.round((double) groups * groupSize / staying / PER_SERVER);
   }

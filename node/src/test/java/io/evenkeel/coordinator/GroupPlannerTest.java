@@ -11,6 +11,7 @@ import io.evenkeel.map.MapState;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.WithTrios;
 import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.sim.SimCoordinators;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -273,31 +275,35 @@ class GroupPlannerTest {
         .allMatch(count -> count >= 6);
   }
 
-  @ParameterizedTest
-  @CsvSource({"150,3,6.5", "150,36,9", "150,150,12", "3,147,12"})
-  void aClusterThatGrowsKeepsFewNeighboursForEachServer(int first, int added, double most) {
-    start(first);
-    apply(
-        IntStream.range(first, first + added)
-            .<Command>mapToObj(FirstAssignment::exampleServer)
-            .toList());
-    settle();
+  @Nested
+  @WithTrios
+  class InTrios {
+    @ParameterizedTest
+    @CsvSource({"150,3,6.5", "150,36,9", "150,150,12", "3,147,12"})
+    void aClusterThatGrowsKeepsFewNeighboursForEachServer(int first, int added, double most) {
+      start(first);
+      apply(
+          IntStream.range(first, first + added)
+              .<Command>mapToObj(FirstAssignment::exampleServer)
+              .toList());
+      settle();
 
-    assertEven();
-    assertThat(meanNeighbours()).isBetween(6.0, most);
-  }
+      assertEven();
+      assertThat(meanNeighbours()).isBetween(6.0, most);
+    }
 
-  @Test
-  void aLostServersGroupsGoToManyAndComeTogetherOnItsSuccessor() {
-    start(150);
-    loseForGood(server -> server == 0);
-    assertThat(map().servers().stream().filter(each -> map().groupsOf(each.id()).size() == 13))
-        .hasSize(12);
+    @Test
+    void aLostServersGroupsGoToManyAndComeTogetherOnItsSuccessor() {
+      start(150);
+      loseForGood(server -> server == 0);
+      assertThat(map().servers().stream().filter(each -> map().groupsOf(each.id()).size() == 13))
+          .hasSize(12);
 
-    apply(List.of(FirstAssignment.exampleServer(150)));
-    settle();
+      apply(List.of(FirstAssignment.exampleServer(150)));
+      settle();
 
-    assertThat(neighboursOf(150)).isLessThanOrEqualTo(8);
+      assertThat(neighboursOf(150)).isLessThanOrEqualTo(8);
+    }
   }
 
   private double meanNeighbours() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.WithTrios;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.sim.SimNode;
@@ -16,6 +17,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,35 +59,39 @@ class ForecastTest {
         .allMatch(each -> each.join().partial().total() == rig.shares());
   }
 
-  @Test
-  void aDeadServersCoversCostARequestForEachTrioThoughSeveralRootsAsk() {
-    var rig = new FanOutRig(1, 36, WITH_ROOTS);
-    rig.servers.get(3).crash(true);
-    assertCoversCostThreeRequests(rig);
-  }
+  @Nested
+  @WithTrios
+  class InTrios {
+    @Test
+    void aDeadServersCoversCostARequestForEachTrioThoughSeveralRootsAsk() {
+      var rig = new FanOutRig(1, 36, WITH_ROOTS);
+      rig.servers.get(3).crash(true);
+      assertCoversCostThreeRequests(rig);
+    }
 
-  @Test
-  void soDoThoseOfAnEvictedServerThatAnswersPings() {
-    ClusterMap map = FirstAssignment.example(36, 4 * 36, 3, 1);
-    var servers = new ArrayList<>(map.servers());
-    servers.set(3, map.server(3).withState(ServerInfo.State.DOWN));
-    assertCoversCostThreeRequests(new FanOutRig(1, map.withServers(servers), WITH_ROOTS));
-  }
+    @Test
+    void soDoThoseOfAnEvictedServerThatAnswersPings() {
+      ClusterMap map = FirstAssignment.example(36, 4 * 36, 3, 1);
+      var servers = new ArrayList<>(map.servers());
+      servers.set(3, map.server(3).withState(ServerInfo.State.DOWN));
+      assertCoversCostThreeRequests(new FanOutRig(1, map.withServers(servers), WITH_ROOTS));
+    }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, WITH_ROOTS})
-  void oneMemberOfEachTrioCoversADeadServer(int routers) {
-    var rig = new FanOutRig(1, 36, routers);
-    rig.servers.get(3).crash(true);
-    List<FanOut> askers = rig.askers();
-    searchSteadily(rig, askers, 1000, rig::assertComplete);
-    rig.world.runFor(Duration.ofSeconds(1));
+    @ParameterizedTest
+    @ValueSource(ints = {1, WITH_ROOTS})
+    void oneMemberOfEachTrioCoversADeadServer(int routers) {
+      var rig = new FanOutRig(1, 36, routers);
+      rig.servers.get(3).crash(true);
+      List<FanOut> askers = rig.askers();
+      searchSteadily(rig, askers, 1000, rig::assertComplete);
+      rig.world.runFor(Duration.ofSeconds(1));
 
-    rig.covers = 0;
-    searchSteadily(rig, askers, 1, rig::assertComplete);
-    rig.world.runFor(Duration.ofSeconds(1));
+      rig.covers = 0;
+      searchSteadily(rig, askers, 1, rig::assertComplete);
+      rig.world.runFor(Duration.ofSeconds(1));
 
-    assertThat(rig.covers).isEqualTo(3);
+      assertThat(rig.covers).isEqualTo(3);
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,17 +32,28 @@ class FirstAssignmentTest {
     assertThat(led.getMax()).isLessThanOrEqualTo(groups / servers + 2);
   }
 
-  @ParameterizedTest
-  @CsvSource({"27,6", "300,6", "47,7", "100,7", "2000,6.1"})
-  void aLargeClustersServersAreEvenlyLoadedAndInAboutThreeTrios(int servers, double most) {
-    ClusterMap map = FirstAssignment.example(servers, 4 * servers, 3, 7);
+  @Nested
+  @WithTrios
+  class InTrios {
+    @ParameterizedTest
+    @CsvSource({"27,6", "300,6", "47,7", "100,7", "2000,6.1"})
+    void aLargeClustersServersAreEvenlyLoadedAndInAboutThreeTrios(int servers, double most) {
+      ClusterMap map = FirstAssignment.example(servers, 4 * servers, 3, 7);
 
-    var neighbours = perServer(map, server -> neighboursOf(map, server));
-    assertThat(neighbours.getAverage()).isBetween(5.9, most);
-    assertThat(neighbours.getMin()).isGreaterThanOrEqualTo(5);
-    var held = perServer(map, server -> map.groupsOf(server).size());
-    assertThat(held.getMin()).isGreaterThanOrEqualTo(11);
-    assertThat(held.getMax()).isLessThanOrEqualTo(13);
+      var neighbours = perServer(map, server -> neighboursOf(map, server));
+      assertThat(neighbours.getAverage()).isBetween(5.9, most);
+      assertThat(neighbours.getMin()).isGreaterThanOrEqualTo(5);
+      var held = perServer(map, server -> map.groupsOf(server).size());
+      assertThat(held.getMin()).isGreaterThanOrEqualTo(11);
+      assertThat(held.getMax()).isLessThanOrEqualTo(13);
+    }
+  }
+
+  @Test
+  void aServersGroupsHaveDifferentPartners() {
+    ClusterMap map = FirstAssignment.example(300, 1_200, 3, 7);
+
+    assertThat(perServer(map, server -> neighboursOf(map, server)).getAverage()).isGreaterThan(21);
   }
 
   @Test

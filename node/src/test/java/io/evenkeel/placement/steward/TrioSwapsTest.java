@@ -10,6 +10,7 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapState;
 import io.evenkeel.map.Trios;
+import io.evenkeel.map.WithTrios;
 import io.evenkeel.placement.report.Questions.CountGroups;
 import io.evenkeel.placement.report.Questions.CountsBy;
 import io.evenkeel.placement.steering.Means;
@@ -31,6 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Thirty servers in three zones, with members drawn at random, and one word. */
+@WithTrios
 class TrioSwapsTest {
   private static final int SERVERS = 30;
   private static final int GROUPS = 4 * SERVERS;

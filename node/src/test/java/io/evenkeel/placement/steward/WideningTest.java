@@ -7,6 +7,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.WithTrios;
 import io.evenkeel.placement.steward.SwapSearch.Word;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A word is written to the listings that the first few servers of a cluster of trios serve. */
+@WithTrios
 class WideningTest {
   private static final long WORD = 1;
 
