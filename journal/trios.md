@@ -8,13 +8,15 @@ A slow machine's work could not flow to others, and a hedge waited for the slowe
 | Option | Passes; neighbours | Verdict |
 |---|---|---|
 | Members drawn at random, and a cover chosen for each share | Up to 12; up to 24 | As before |
-| The same, with an owner's shares given to few neighbours | 3.9 on 12 servers, 6.0 on 24, 7.6 on 48 and 9.9 on 150 | **Chosen up to 24 servers**, and as `evenkeel.wideGroups` |
-| **Three trios** | 3; 6 | **Chosen above 24 servers** |
+| The same, with an owner's shares given to few neighbours | 3.9 on 12 servers, 6.0 on 24, 7.6 on 48 and 9.9 on 150 | **The default** |
+| **Three trios** | 3; 6 | **Built, and off**: `evenkeel.trios`, above 24 servers |
 | Twins that share eight groups, with any third member | 5; 17 | Not built. A dead twin adds 0.8 to its partner's work. |
 | Four partners, with a path of two in each group | 4; 12 | Not built. It has no cheap second choice, and six trios, with as many neighbours, do not level a tenth either. |
 | A standby shelf for each neighbour | | Not built. A pass costs 14.2 µs over 50,000 listings, and 14.4 over 100,000. |
 
 No layout is both cheap to cover and as wide as before. Up to 24 servers, moves alone can nearly level a word of one server's listings, so those clusters keep their even layout.
+
+Trios were the default for an hour. We turned them off, because their price, [below](#a-word-on-few-servers), falls on the 1.3x promise, and they showed no clear gain in p99 at the peak. Real machines may yet show one.
 
 ## Tails
 

@@ -19,11 +19,15 @@ import org.apache.lucene.util.BytesRefBuilder;
 public final class Scratch {
   private static final int LENGTH_TABLES = 8;
 
+  /** The most that a search takes, given the limit on clauses. */
+  private static final long LARGE_SEARCH_BYTES = 70_000_000;
+
   /**
-   * A search that outgrows its thread's pools waits for one of these. With the limit on clauses, it
-   * then takes 70 MB at most, so the threads together cannot exhaust the heap.
+   * A search that outgrows its thread's pools waits for one of these. So however many threads there
+   * are, such searches run one at a time, or within a fifth of the heap.
    */
-  private static final Semaphore LARGE_SEARCHES = new Semaphore(2);
+  private static final Semaphore LARGE_SEARCHES =
+      new Semaphore((int) Math.max(1, Runtime.getRuntime().maxMemory() / 5 / LARGE_SEARCH_BYTES));
 
   // Beside the pools, a search may hold this much, and the larger figure as a large search.
   private static final long SMALL_HELD_BYTES = 2 << 20;
