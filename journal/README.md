@@ -94,6 +94,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Routers as relays, on one tick](routers-as-relays.md), and [servers as relays](relays.md) before it
 - [Uneven machines](uneven-machines.md), and [routing by forecast](routing-by-forecast.md)
 - [Trios](trios.md)
+- [All threads on the oldest frame](oldest-frame-first.md)
 - [Keeping what a query comes to in a base](known-matches.md)
 - [Reading only a search's query](reading-only-the-query.md)
 - [Scripts](scripts.md)
@@ -123,6 +124,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The run for width](the-run-for-width.md): 2,000 servers
 - [A forecast for 2,000 servers](forecast.md)
 - [A simulator that charges for control](scale-simulator.md)
+- [Fitting the simulator to 48 machines](fitting-the-simulator.md)
 - [How many machines](how-many-machines.md)
 - [What the bug fixes after 2e4dda70 cost](cost-of-the-bug-fixes.md)
 

@@ -9,16 +9,16 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Fixed, but for an assumption |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
+| [A reindex that was given up overwrites later writes](given-up-reindex-overwrites-later-writes.md) | Open |
 | [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | No fix is possible |
 | [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Fixed, but for an assumption |
-| [A reindex that was given up overwrites later writes](given-up-reindex-overwrites-later-writes.md) | Open |
-| [A deletion that waits takes the writes that are acknowledged meanwhile](waiting-deletion-takes-later-writes.md) | Fixed |
 | [The advice for a table with two columns of ids overwrote rows](advised-id-field-overwrites-namesakes.md) | Fixed |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A held-up write undoes later ones if its alias moves twice](alias-moved-twice-undoes-later-writes.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
 | [One bad bit hid most of a returning server's writes](bad-bit-hides-a-returning-servers-writes.md) | Fixed |
+| [One bad byte cost all three copies of a new dictionary](bad-byte-in-a-new-dictionary.md) | Fixed |
 | [A member that was far behind became the group's copy, though a damaged holder could read the later writes](behind-member-wins.md) | Fixed |
 | [A blank name deleted an index, and a null query every listing](blank-name-deletes-indexes.md) | Fixed |
 | [A bulk went on with an id whose write was refused as held up](bulk-goes-on-after-held-up-429.md) | Fixed |
@@ -169,6 +169,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [An upgrade with little spare disk called sound stores damaged](upgrade-calls-sound-stores-damaged.md) | Fixed |
 | [A write that waited for the coordinators outlived the deletion of its index](waited-write-brings-a-deleted-index-back.md) | Fixed |
 | [A write that waited for the coordinators followed its alias past a delete by query](waited-write-follows-its-alias-past-a-delete.md) | Fixed |
+| [A deletion that waits takes the writes that are acknowledged meanwhile](waiting-deletion-takes-later-writes.md) | Fixed |
 | [`declare-lost` accepted a running holder with a sound copy](waiting-holder-passes-for-lost.md) | Fixed |
 | [A normalizer removed a wildcard's stars, so a delete by query removed the wrong listing](wildcard-loses-its-stars.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |
@@ -183,6 +184,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
+| [A point in time that is paged by from skips a listing after a delete](point-in-time-by-from-skips.md) | Open |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
 | [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
@@ -238,6 +240,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Under edits, knn showed the farthest listing among the nearest](knn-keeps-a-listing-that-moved-away.md) | Fixed |
 | [A large page with facets named a healthy server under steady edits](large-page-outrun-by-edits.md) | Fixed |
 | [A held change of settings reached the index that its alias had moved to](late-change-follows-its-alias.md) | Fixed |
+| [A late script got a noop from a later write](late-script-got-a-noop.md) | Fixed |
 | [`latest` names a moment, and gives an index that had been replaced by then](latest-undoes-a-repair.md) | Fixed |
 | [`load` doubled an edited row, and let a hit replace another index's](load-doubles-an-edited-row.md) | Fixed |
 | [`load` dropped a dump's text `\N`, and loaded a notice that had an id](load-drops-a-text-and-keeps-a-notice.md) | Fixed |
@@ -302,6 +305,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A scoped user could block another's ids, and learn of hidden fields and listings](scope-gaps-in-ids-and-sources.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
+| [A script took a listing at version 0 for a new one](script-took-version-zero-for-no-listing.md) | Fixed |
 | [A scroll that began after a power cut lacked listings](scroll-after-a-power-cut-lacks-listings.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
 | [A sorted scroll dropped or doubled edited listings](scroll-drops-edited-listings.md) | Fixed |
@@ -349,6 +353,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Servers could not restart while another program kept their disk full](k24-full-disk-keeps-servers-down.md) | Partly fixed |
 | [A message of over 128 MiB was dropped by its sender](large-message-is-dropped.md) | Partly fixed |
+| [Short patterns and repeated lookups took a router many seconds](short-searches-took-a-router-seconds.md) | Partly fixed |
 | [Reading absent ids ended a router during an upgrade](absent-ids-kill-a-router-in-an-upgrade.md) | Fixed |
 | [One alias request ended every server and router, at every start](alias-ends-the-cluster.md) | Fixed |
 | [A few dozen aliases ran the coordinators out of memory, for good](aliases-fill-the-coordinators.md) | Fixed |
@@ -377,6 +382,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A full disk kept a returned server out of the cluster](full-disk-keeps-a-returned-server-out.md) | Fixed |
 | [A server that started on a full disk exited](full-disk.md) | Fixed |
 | [Full disks ended all searches, and health advised `declare-lost`](full-disks-end-searches.md) | Fixed |
+| [Scripts that grew their listings ended a router](growing-scripts-ended-a-router.md) | Fixed |
 | [Searches at the limits ended a router with a small heap](hard-searches-end-a-small-router.md) | Fixed |
 | [One highlighted search ended a router](highlight-kills-router.md) | Fixed |
 | [A hung disk failed writes for as long as it lasted, while health was green](hung-disk-stays-green.md) | Fixed |
@@ -385,6 +391,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Redefinitions with a large `_meta` ended a small router](large-meta-ends-a-small-router.md) | Fixed |
 | [One search ran its router out of memory](large-plan-kills-router.md) | Fixed |
 | [Four large searches at once ended every server](large-plans-kill-servers.md) | Fixed |
+| [Four large searches ended every server with a small heap](large-searches-fill-a-small-heap.md) | Fixed |
 | [Many large updates at once stalled a router](large-updates-stall-router.md) | Fixed |
 | [2,000 simulated servers were never laid out](layout-outlasts-the-lead.md) | Fixed |
 | [A leading coordinator that was cut off from the servers kept the lead](leader-cut-off-from-the-servers.md) | Fixed |
@@ -397,6 +404,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A search waited 30 s for replies that were lost with a connection](lost-replies-hang-search.md) | Fixed |
 | [`docvalue_fields` in many formats ended a router](many-formats-kill-the-router.md) | Fixed |
 | [One bad bit in the header of map.log kept a coordinator from starting](map-log-header-damage.md) | Fixed |
+| [Mending a group of well-compressed listings filled the heap](mending-pages-fill-the-heap.md) | Fixed |
 | [A cluster that restarted in the middle of an upgrade never came back](mixed-coordinators-never-restart.md) | Fixed |
 | [A bulk waited for silent coordinators once for each listing with a new field](new-field-bulk-hangs.md) | Fixed |
 | [One small listing in each of many n-gram indexes ended the servers at every start](ngram-indexes-kill-servers.md) | Fixed |
@@ -487,7 +495,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [Covering a slow server takes requests of its own](covers-take-requests-of-their-own.md) | Open |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
+| [A first load stalls in groups of five](first-load-stalls-in-groups-of-five.md) | Open |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Open |
 | [Cold small servers are slow](k21-cold-small-servers.md) | Open |
