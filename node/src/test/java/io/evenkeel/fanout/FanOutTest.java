@@ -8,6 +8,7 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -223,6 +224,24 @@ class FanOutTest {
   }
 
   @Test
+  @KnownBug(value = "slow-servers-are-covered-too-much", failsAt = "2% of 1,200 requests")
+  void aSlowServerIsHedgedWithinTheBudget() {
+    rig.searchTimes.put(3, Duration.ofMillis(300));
+    int hedged = 0;
+    for (int i = 0; i < 100; i++) {
+      long startNanos = rig.world.nowNanos();
+      rig.assertComplete(rig.search(Duration.ofMillis(320)));
+      hedged += rig.world.nowNanos() - startNanos < Duration.ofMillis(100).toNanos() ? 1 : 0;
+      rig.world.runFor(Duration.ofMillis(300)); // With a queue, it would be set aside instead.
+    }
+    assertThat(hedged).isEqualTo(100);
+    double seconds = rig.world.nowNanos() / 1e9;
+    assertThat((double) rig.secondPasses)
+        .as("2% of 1,200 requests, 4 a second, and the savings, at half the cost each")
+        .isLessThan(2 * (24 + 4 * seconds + 20));
+  }
+
+  @Test
   void aSlowServerIsCoveredOnceForEachSearch() {
     rig.searchTimes.put(3, Duration.ofMillis(300));
     int hedged = 0;
@@ -246,6 +265,25 @@ class FanOutTest {
 
       rig.assertComplete(rig.search(Duration.ofMillis(50)));
     }
+  }
+
+  @Test
+  @KnownBug(value = "slow-servers-are-covered-too-much", failsAt = "it rests between them")
+  void aServerThatCannotKeepUpStillDoesMostOfWhatItHasTimeFor() {
+    rig.queueFrames(3, Duration.ofMillis(40));
+    assertThat(slowestOfSteadySearches(1000)).isLessThan(Duration.ofMillis(80));
+    assertThat(rig.framesQueued)
+        .as("of 100 that it has time for; it rests between them")
+        .isBetween(55, 80);
+    assertThat(rig.secondPasses)
+        .as("2% of the requests, at half the cost each")
+        .isLessThanOrEqualTo(12 * 1000 / 25);
+
+    rig.queueFrames(3, Duration.ofMillis(1));
+    rig.world.runFor(Duration.ofSeconds(1));
+    rig.covers = 0;
+    slowestOfSteadySearches(100);
+    assertThat(rig.covers).isZero();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,38 @@ class ForecastTest {
 
       assertThat(rig.covers).isEqualTo(3);
     }
+  }
+
+  @Test
+  @KnownBug(value = "covers-take-requests-of-their-own", failsAt = "expected: 0")
+  void aDeadServersCoversCostNoRequestsThoughSeveralRootsChooseThem() {
+    var rig = new FanOutRig(1, 36, WITH_ROOTS);
+    rig.servers.get(3).crash(true);
+    assertCoversCostNoRequests(rig);
+  }
+
+  @Test
+  @KnownBug(value = "covers-take-requests-of-their-own", failsAt = "expected: 0")
+  void norDoThoseOfAnEvictedServerThatAnswersPings() {
+    ClusterMap map = FirstAssignment.example(36, 4 * 36, 3, 1);
+    var servers = new ArrayList<>(map.servers());
+    servers.set(3, map.server(3).withState(ServerInfo.State.DOWN));
+    assertCoversCostNoRequests(new FanOutRig(1, map.withServers(servers), WITH_ROOTS));
+  }
+
+  private static void assertCoversCostNoRequests(FanOutRig rig) {
+    List<FanOut> askers = rig.askers();
+    IntStream.range(0, 36).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(8)));
+    searchSteadily(rig, askers, 300, rig::assertComplete);
+
+    rig.secondPasses = 0;
+    long before = rig.servers.stream().mapToLong(SimNode::messagesSent).sum();
+    searchSteadily(rig, askers, 500, rig::assertComplete);
+
+    assertThat(rig.secondPasses).isZero();
+    assertThat(rig.servers.stream().mapToLong(SimNode::messagesSent).sum() - before)
+        .as("a frame a tick")
+        .isLessThan(35 * 110);
   }
 
   @Test

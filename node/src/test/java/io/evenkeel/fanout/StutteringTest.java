@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.sim.SimNode;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -30,6 +31,19 @@ class StutteringTest {
 
     assertThat(STUTTER.multipliedBy(rounds)).isLessThan(Duration.ofSeconds(2));
     rig.assertComplete(answer.join());
+  }
+
+  @Test
+  @KnownBug(value = "slow-servers-are-covered-too-much", failsAt = "if nothing adapts")
+  void falseAlarmsSoonStopCausingCoversOnIdleMachinesToo() {
+    var rig = new FanOutRig(1, 12, 0);
+    var random = new Random(1);
+    assertThat(coversInStutters(rig, random, 10)).isPositive();
+    assertThat(coversInStutters(rig, random, 50)).as("about 750 if nothing adapts").isLessThan(200);
+
+    rig.world.runFor(Duration.ofSeconds(10));
+    rig.servers.get(3).pause();
+    rig.assertComplete(rig.search(Duration.ofMillis(150)));
   }
 
   @Test
