@@ -60,5 +60,5 @@ In both, the leader woke, logged one router's write, and was replaced before the
 - A late index gets a 429 after a later update, since the leader does not have that update's values to put on top.
 - A new leader refuses a late write until a later plain one has come to it. Followers could keep footprints too. But time that the clock loses in a failover would then let a given-up write supersede its client's next, and a 429 is the lesser harm.
 - If the only later write came within 10 ms and 2% of the wait, and was committed at once, the late one gets a 429. Applying it or dropping it would each be wrong under some drift.
-- A given-up reindex still takes later writes unless its router notices. An index's deletion [no longer does](bugs/waiting-deletion-takes-later-writes.md).
+- Neither [a given-up reindex](bugs/given-up-reindex-overwrites-later-writes.md) nor [an index's deletion](bugs/waiting-deletion-takes-later-writes.md) takes later writes any more.
 - Until the feature level is 17, nothing is superseded, updates name no fields, and new routers tell old leaders that every write is held up. Racing writes then get more 429s, and undo nothing.

@@ -1,14 +1,25 @@
-# A reindex that was given up overwrites later writes
+# A reindex that was given up overwrote later writes
 
-Status: open
+Status: fixed
 Kind: lost data
 
 **Found by** reading the [order of arrival](../order-of-arrival.md).
 
-**How it shows.** A client gives up on `POST /_reindex` behind a proxy that hides the close, and writes a listing of the destination. The write is acknowledged, and the reindex then replaces it with its copy.
+**How it showed.** A client gave up on `POST /_reindex` behind a proxy that hid the close, and wrote a listing of the destination. The write was acknowledged, and the reindex then replaced it with its copy.
+It also brought back a listing that was deleted later, even with `op_type: create`. Both it and a script by query could leave a listing that a later delete by query matched.
 
-**Cause.** A reindex overwrites by design, for hours, so its writes do not yield. OpenSearch documents that it replaces whatever has the same id, and has `op_type: create` and `version_type: external` for those who want otherwise.
+**Cause.** A task's writes did not yield, since a date that may drift by 2% says nothing after an hour.
 
-**A fix, not built.** Compare each listing of the destination with the request's start, as a delete by query does, and count a conflict. But a conflict ends a reindex by default, so one that runs beside a feed to both indexes, as in a migration, would fail where it now succeeds. Skipping the listing instead would keep a partial upsert in place of the whole copy.
+**Fix.** Each copy, and each script's write, carries the task's start on its group's clock, which does not drift. The leader compares the id's stamps and the deletes by query with that. It now keeps those deletes for as long as their index exists, and not for 30 minutes.
 
-**Test.** `LateChangesTest.aReindexThatWaitsOverwritesNoLaterWrite`.
+| Option | Verdict |
+|---|---|
+| Yield as any write does | After 100 s, what was written 2 s before the reindex looks later. |
+| The router reads each destination first | Doubles the reads, and a read gives no stamps for a deleted id. |
+| Every later write is a conflict | A conflict ends a reindex by default, so one beside a feed to both indexes would fail. |
+| Every later write is passed over | Keeps a partial upsert in place of the whole copy, unreported. |
+| A noop if the listing was deleted, has the copy's source, or is known to be replaced whole; otherwise a conflict | Chosen. |
+
+A delete by query already kept later writes. An update by query without a script changes no source.
+
+**Tests.** `LateChangesTest.aReindexThatWaitsOverwritesNoLaterWrite` and `LateTasksTest` failed before.

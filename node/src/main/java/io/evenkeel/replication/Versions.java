@@ -66,7 +66,11 @@ public final class Versions {
    * @param start see {@link DocumentClient#settleAll}
    */
   public static boolean isTouchedSince(Stamps start, Listing listing) {
-    Stamps stamps = listing.stamps();
+    return isTouchedSince(start, listing.stamps());
+  }
+
+  /** The same by an id's stamps. */
+  public static boolean isTouchedSince(Stamps start, Stamps stamps) {
     boolean sameRouter = start.router() != 0 && stamps.router() == start.router();
     return stamps.loggedAfter(start)
         || stamps.nanosAskedAfter(start) > (sameRouter ? Timing.ARRIVAL_TICK : Timing.VAGUEST)
@@ -76,6 +80,17 @@ public final class Versions {
   /** Whether its last write or noop may have been acknowledged before that request came. */
   public static boolean mayPrecede(Stamps start, Listing listing) {
     return !listing.stamps().loggedAfter(start) && listing.stamps().loggedAt() <= start.writtenAt();
+  }
+
+  /**
+   * Whether a request that surely came after that one has dealt with the listing. An earlier task
+   * can seem later, by the drift over the time for which it has run.
+   */
+  public static boolean isAskedSince(Stamps start, Listing listing) {
+    Stamps stamps = listing.stamps();
+    return !mayPrecede(start, listing)
+        && stamps.nanosAskedAfter(start)
+            > Timing.VAGUEST + Timing.drift(Math.abs(stamps.loggedAt() - start.askedAt()));
   }
 
   /** Whether the listing's id was surely new after that request came. */
@@ -134,6 +149,10 @@ public final class Versions {
     if (item.version() != Receipt.Item.LATE.version()) {
       return item.equals(Receipt.Item.DISK_FULL) ? WriteErrors.DISK_FULL : WriteErrors.DEFERRED;
     }
+    if (op.start() != null) {
+      // A task would be as late if it tried again.
+      return versionConflict(op, "a later request may have written or deleted the document");
+    }
     Fields fields = op.fields();
     BitSet superseded = BitSet.valueOf(new long[] {item.seqNo(), item.term()});
     return fields == null || superseded.isEmpty()
@@ -152,11 +171,13 @@ public final class Versions {
       case CONFLICT, CONFLICT_ABSENT ->
           !hasBasis(op, item)
               ? WriteErrors.OTHER_BASIS
-              : new WriteResult.Failed(
-                  409,
-                  "version_conflict_engine_exception",
-                  "[" + op.id() + "]: version conflict, " + explain(op, item));
+              : versionConflict(op, explain(op, item));
     };
+  }
+
+  private static WriteResult versionConflict(WriteOp op, String why) {
+    return new WriteResult.Failed(
+        409, "version_conflict_engine_exception", "[" + op.id() + "]: version conflict, " + why);
   }
 
   private static WriteResult written(WriteResult.Effect effect, Receipt.Item item, int copies) {

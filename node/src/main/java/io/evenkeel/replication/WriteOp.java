@@ -4,6 +4,7 @@ import io.evenkeel.replication.Condition.IfSeqNo;
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.Stamps;
 import io.evenkeel.wire.Since;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,8 @@ public record WriteOp(
    * @param doubtNanos see {@link Arrived}. It is unknown at feature level 16, so nothing is
    *     superseded there
    * @param fields those that it sets, if the write comes from an update
+   * @param start that of a task in the id's group: see {@link DocumentClient#settleAll}. A date
+   *     grows vague over hours, so a task's write gives way by this instead
    */
   public record Arrival(
       long nanos,
@@ -59,7 +62,8 @@ public record WriteOp(
       @Since(16) Boolean yieldsIfHeldUp,
       @Since(16) Boolean waited,
       @Since(17) @Nullable Long doubtNanos,
-      @Since(17) @Nullable Fields fields) {
+      @Since(17) @Nullable Fields fields,
+      @Since(17) @Nullable Stamps start) {
     public Arrival {
       yieldsIfHeldUp = Objects.requireNonNullElse(yieldsIfHeldUp, yields);
       waited = Boolean.TRUE.equals(waited);
@@ -67,7 +71,7 @@ public record WriteOp(
     }
 
     public Arrival(long nanos, boolean yields, long heldNanos) {
-      this(nanos, yields, heldNanos, yields, false, 0L, null);
+      this(nanos, yields, heldNanos, yields, false, 0L, null, null);
     }
 
     public Arrival(long nanos, boolean yields) {
@@ -76,12 +80,22 @@ public record WriteOp(
 
     public static Arrival of(Arrived request, boolean yields) {
       return new Arrival(
-          request.nanos(), yields, request.heldNanos(), yields, false, request.doubtNanos(), null);
+          request.nanos(), yields, request.heldNanos(), yields, false, request.doubtNanos(), null, null);
     }
 
     /** That of the request's update of those fields. */
     public Arrival setting(Fields updated) {
-      return new Arrival(nanos, yields, heldNanos, yields, false, doubtNanos, updated);
+      return new Arrival(nanos, yields, heldNanos, yields, false, doubtNanos, updated, start);
+    }
+
+    /** That of a task's write to a group in which it has that start. */
+    public Arrival startedAt(Stamps inGroup) {
+      return new Arrival(nanos, yields, heldNanos, yields, false, doubtNanos, fields, inGroup);
+    }
+
+    /** Whether a later request can be in its way. */
+    public boolean givesWay() {
+      return yields || start != null;
     }
 
     public Arrived request() {
@@ -149,6 +163,11 @@ public record WriteOp(
   /** Those that it sets, or null if it writes or deletes the whole listing. */
   public @Nullable Fields fields() {
     return arrival == null ? null : arrival.fields();
+  }
+
+  /** That of its task, if it has one. See {@link Arrival#start}. */
+  public @Nullable Stamps start() {
+    return arrival == null ? null : arrival.start();
   }
 
   /** Whether it is a script's write or noop. Only those have a family. */

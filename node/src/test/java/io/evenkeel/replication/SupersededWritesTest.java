@@ -373,7 +373,7 @@ class SupersededWritesTest {
 
   @Test
   void itsRoutersUpdatesWithRetriesUndoNothing() {
-    var merging = new Arrival(cameJustNow().nanos(), false, 0, true, false, 0L, null);
+    var merging = new Arrival(cameJustNow().nanos(), false, 0, true, false, 0L, null, null);
     WriteResult.Written later = written(other(rig.op("a", "later").arrived(now(rig.otherRouter))));
     WriteOp update = rig.op("a", "merged", new Condition.IfSeqNo(later.seqNo(), later.term()));
 

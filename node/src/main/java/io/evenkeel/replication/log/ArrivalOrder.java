@@ -1,12 +1,15 @@
 package io.evenkeel.replication.log;
 
+import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteOp.Arrival;
 import io.evenkeel.replication.log.Dates.Verdict;
 import io.evenkeel.replication.log.Footprint.Step;
+import io.evenkeel.store.Listing;
 import io.evenkeel.store.Receipt;
+import io.evenkeel.store.Stamps;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 record ArrivalOrder(Dates dates, LaterDeletes deletes) {
   Verdict judge(WriteOp op, Footprint footprint) {
     Arrival request = op.arrival();
-    if (request == null || !request.yields()) {
+    if (request == null || !request.givesWay()) {
       return Verdict.IN_TIME;
     }
     Verdict verdict = judge(request, op.fields(), footprint).and(deletes.judge(op, request));
@@ -30,7 +33,21 @@ record ArrivalOrder(Dates dates, LaterDeletes deletes) {
     if (isReplaced(request, op.fields(), footprint)) {
       return Verdict.SUPERSEDED;
     }
-    return dates.canImprove() ? Verdict.VAGUE : Verdict.LATE;
+    return request.start() == null && dates.canImprove() ? Verdict.VAGUE : Verdict.LATE;
+  }
+
+  /**
+   * Whether a late copy is superseded by what is stored alone. A reindex outlasts footprints, and
+   * should go on beside a feed that writes and deletes in both its indexes.
+   */
+  static boolean isNeedlessCopy(WriteOp op, @Nullable Listing stored) {
+    Stamps start = op.start();
+    return start != null
+        && stored != null
+        && op.condition() instanceof Condition.None
+        && (stored.deleted()
+            ? Versions.isAskedSince(start, stored)
+            : stored.hasSource(op.source()));
   }
 
   /** Whether no later request has dealt with the id. */
@@ -39,14 +56,19 @@ record ArrivalOrder(Dates dates, LaterDeletes deletes) {
   }
 
   private Verdict judge(Arrival request, @Nullable Fields fields, Footprint footprint) {
-    Verdict verdict = Verdict.IN_TIME;
     // Each attempt has its own dates, and must not judge otherwise than its request's last did.
-    if (!dates.isOwn(request, Asked.of(footprint.stamps()))) {
-      for (Step step : footprint.steps()) {
-        Verdict byDate = dates.judge(request, step.asked());
-        if (byDate != Verdict.IN_TIME && step.isInTheWayOf(fields)) {
-          verdict = verdict.and(byDate);
-        }
+    if (footprint.steps().isEmpty() || dates.isOwn(request, Asked.of(footprint.stamps()))) {
+      return Verdict.IN_TIME;
+    }
+    Stamps start = request.start();
+    if (start != null) {
+      return Versions.isTouchedSince(start, footprint.stamps()) ? Verdict.LATE : Verdict.IN_TIME;
+    }
+    Verdict verdict = Verdict.IN_TIME;
+    for (Step step : footprint.steps()) {
+      Verdict byDate = dates.judge(request, step.asked());
+      if (byDate != Verdict.IN_TIME && step.isInTheWayOf(fields)) {
+        verdict = verdict.and(byDate);
       }
     }
     return verdict;

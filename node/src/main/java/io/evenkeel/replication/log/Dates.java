@@ -49,6 +49,11 @@ record Dates(
   Verdict judge(Arrival request, Asked other) {
     long came = request.earliestNanos();
     boolean sameRouter = other.router() == router();
+    Stamps start = request.start();
+    if (start != null) {
+      long gap = sameRouter ? other.routerNanos() - came : other.likely() - cameAbout(came, start);
+      return gap > ARRIVAL_TICK && !isOwn(request, other) ? Verdict.LATE : Verdict.IN_TIME;
+    }
     long atWorst = other.by() - earliest(came);
     if (atWorst <= ARRIVAL_TICK
         || (sameRouter && other.routerNanos() - came <= ARRIVAL_TICK)
@@ -66,6 +71,17 @@ record Dates(
             || atWorst > Timing.VAGUEST
         ? Verdict.LATE
         : Verdict.IN_TIME;
+  }
+
+  /**
+   * When a task's request came. Its start bounds the drift since, unless a change of leader may have
+   * cost the group's clock some time.
+   */
+  private long cameAbout(long routerNanos, Stamps start) {
+    long byRouter = ifSent(sentAbout, routerNanos);
+    return start.epoch() == epoch
+        ? Math.clamp(byRouter, start.askedAt(), start.askedAt() + Timing.VAGUEST)
+        : byRouter;
   }
 
   Verdict judge(Arrival request, Stamps stored) {

@@ -43,7 +43,7 @@ final class LaterDeletes {
     for (WriteOp op : part.ops()) {
       WriteOp.Arrival request = op.arrival();
       if (request != null
-          && request.yields()
+          && request.givesWay()
           && (first == null || request.earliestNanos() - first.earliestNanos() < 0)) {
         first = request;
       }

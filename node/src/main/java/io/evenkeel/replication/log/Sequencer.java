@@ -201,7 +201,7 @@ final class Sequencer {
       obstacle = Obstacle.VAGUE;
       return null;
     }
-    if (verdict == Verdict.LATE) {
+    if (verdict == Verdict.LATE && !ArrivalOrder.isNeedlessCopy(op, before)) {
       refused.add(op.chain());
       return order.refusalOf(op, footprint);
     }
@@ -211,7 +211,7 @@ final class Sequencer {
       return new Receipt.Item(
           Receipt.Fate.UPDATED, before.version(), before.seqNo(), before.term());
     }
-    if (verdict == Verdict.SUPERSEDED) {
+    if (verdict != Verdict.IN_TIME) {
       // It is acknowledged with this entry, which follows those of the writes that replace it.
       return Versions.superseded(op, requireNonNull(before));
     }

@@ -88,7 +88,7 @@ public final class Member implements GroupLog.Observer {
   @SuppressWarnings("NullAway.Init") // The log and what goes with it are set by use().
   private Member(Host host, Group group, Runnable onAdvance) {
     this.host = host;
-    deletes = new RecentDeletes(host.now());
+    deletes = new RecentDeletes(host.now(), indexId -> host.map.index(indexId) != null);
     this.onAdvance = onAdvance;
     this.group = group;
     id = group.id();

@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * The deletes by query that a member knows of. They leave no stamps on the ids that they did not
- * find, so earlier writes are judged by this. Times are on the server's clock.
+ * find, so earlier writes are judged by this. A task can be earlier by days, so they are kept
+ * for as long as their index exists. Times are on the server's clock.
  */
 public final class RecentDeletes {
   private static final int MOST_BYTES = 64 << 10;
@@ -45,7 +47,14 @@ public final class RecentDeletes {
   /** Until when there may have been deletes that nobody has told this member of. */
   private OptionalLong untoldUntilNanos;
 
-  RecentDeletes(long nowNanos) {
+  /** None that it knows of is later. */
+  private long latestNanos;
+
+  private final LongPredicate indexExists;
+
+  RecentDeletes(long nowNanos, LongPredicate indexExists) {
+    this.indexExists = indexExists;
+    latestNanos = nowNanos;
     untoldUntilNanos = OptionalLong.of(nowNanos);
   }
 
@@ -61,6 +70,7 @@ public final class RecentDeletes {
   }
 
   public void add(Delete delete) {
+    note(delete.askedNanos);
     kept.add(delete);
     keptBytes += delete.bytes();
     while (keptBytes > MOST_BYTES) {
@@ -70,7 +80,16 @@ public final class RecentDeletes {
 
   /** Notes only the date of a delete, which may then have matched anything. */
   public void addUnknown(long indexId, long askedNanos) {
-    putLatest(others, new Delete(indexId, askedNanos, 0, 0, DeleteQuery.ANY));
+    addOther(new Delete(indexId, askedNanos, 0, 0, DeleteQuery.ANY));
+  }
+
+  private void addOther(Delete delete) {
+    note(delete.askedNanos);
+    putLatest(others, delete);
+  }
+
+  private void note(long askedNanos) {
+    latestNanos = askedNanos - latestNanos > 0 ? askedNanos : latestNanos;
   }
 
   private void dropOldestQuery() {
@@ -81,6 +100,9 @@ public final class RecentDeletes {
 
   /** Those in the index that were asked for after that time, the latest first. */
   public List<Delete> after(long indexId, long nanos) {
+    if (latestNanos - nanos <= 0) {
+      return List.of();
+    }
     return Stream.concat(kept.stream(), others.values().stream())
         .filter(delete -> delete.indexId == indexId && delete.askedNanos - nanos > 0)
         .sorted(Comparator.comparingLong(delete -> nanos - delete.askedNanos))
@@ -104,8 +126,7 @@ public final class RecentDeletes {
 
   public void learn(List<DeleteAge> ages, long nowNanos) {
     for (DeleteAge age : ages) {
-      putLatest(
-          others,
+      addOther(
           new Delete(
               age.indexId(),
               nowNanos - age.nanos(),
@@ -119,15 +140,20 @@ public final class RecentDeletes {
 
   void inherit(RecentDeletes whole) {
     untoldUntilNanos = whole.untoldUntilNanos;
-    others.putAll(whole.others);
+    whole.others.values().forEach(this::addOther);
     whole.kept.forEach(this::add);
   }
 
   public void forgetOld(long nowNanos) {
-    while (!kept.isEmpty() && nowNanos - kept.getFirst().askedNanos > Timing.LONGEST_REQUEST) {
+    while (!kept.isEmpty() && isOld(kept.getFirst(), nowNanos)) {
       dropOldestQuery();
     }
-    others.values().removeIf(delete -> nowNanos - delete.askedNanos > Timing.LONGEST_REQUEST);
+    others.values().removeIf(delete -> isOld(delete, nowNanos));
+  }
+
+  private boolean isOld(Delete delete, long nowNanos) {
+    return nowNanos - delete.askedNanos > Timing.LONGEST_REQUEST
+        && !indexExists.test(delete.indexId);
   }
 
   private static void putLatest(Map<Long, Delete> byIndex, Delete delete) {

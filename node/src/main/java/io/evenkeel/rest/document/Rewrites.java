@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,7 @@ public record Rewrites(
         found,
         matches,
         starts,
+        () -> writer(index),
         stored ->
             action(Action.Type.DELETE, stored, Condition.Untouched.since(stored), Action.NO_BODY));
   }
@@ -105,6 +107,7 @@ public record Rewrites(
             found,
             matches,
             starts,
+            () -> writer(index, starts),
             stored -> {
               Action action = edited(stored, script);
               if (action == null) {
@@ -142,22 +145,18 @@ public record Rewrites(
       List<Listing> found,
       Predicate<Listing> matches,
       Map<Integer, Stamps> starts,
+      Supplier<Writer> writers,
       Function<Listing, @Nullable Action> change) {
     Set<String> matching = ConcurrentHashMap.newKeySet();
     return withSources(
         found,
-        index,
+        writers,
         read -> matchSideBySide(read, matches, matching),
         (hit, stored) -> {
           if (stored == null) {
             throw conflict(hit, Versions.DELETED);
           }
-          Stamps start =
-              indexes.groupsThatHeld(hit.id()).stream()
-                  .map(starts::get)
-                  .filter(Objects::nonNull)
-                  .findFirst()
-                  .orElseThrow();
+          Stamps start = startFor(hit.id(), starts);
           if (Versions.isAddedSince(start, stored)) {
             return null;
           }
@@ -207,7 +206,7 @@ public record Rewrites(
   public Map<String, Result> index(List<Listing> found) {
     return withSources(
         found,
-        index,
+        () -> writer(index),
         _ -> {},
         (hit, stored) -> {
           if (stored == null) {
@@ -219,17 +218,37 @@ public record Rewrites(
         });
   }
 
-  /** Copies each listing as it is now. One that is deleted or no longer matches has no result. */
+  /**
+   * Copies each listing as it is now. One that is deleted or no longer matches has no result. What a
+   * later request has left in the target is kept: that is a noop if it is known to replace the whole
+   * copy, and otherwise a conflict.
+   */
   public Map<String, Result> copy(
-      List<Listing> found, Predicate<Listing> matches, Destination destination, OpenIndex target) {
+      List<Listing> found, Predicate<Listing> matches, Map<Integer, Stamps> starts, Destination destination, OpenIndex target) {
     return withSources(
         found,
-        target,
+        () -> writer(target, starts),
         _ -> {},
         (hit, stored) ->
             (stored == null || (stored.seqNo() != hit.seqNo() && !matches.test(stored)))
                 ? null
                 : destination.copyOf(stored, requireNonNull(stored.source())));
+  }
+
+  private Stamps startFor(String id, Map<Integer, Stamps> starts) {
+    return indexes.groupsThatHeld(id).stream()
+        .map(starts::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Writer writer(OpenIndex target) {
+    return new Writer(indexes, documents, target, permit, arrival, memory);
+  }
+
+  private Writer writer(OpenIndex target, Map<Integer, Stamps> starts) {
+    return writer(target).startedAt(id -> startFor(id, starts));
   }
 
   private interface Rewrite {
@@ -238,7 +257,7 @@ public record Rewrites(
 
   /** It reads the sources a part at a time, so that they are never all in memory. */
   private Map<String, Result> withSources(
-      List<Listing> found, OpenIndex target, Consumer<Stream<ReadResult>> ahead, Rewrite rewrite) {
+      List<Listing> found, Supplier<Writer> writers, Consumer<Stream<ReadResult>> ahead, Rewrite rewrite) {
     var results = new HashMap<String, Result>();
     var actions = new ArrayList<Action>();
     long heldBytes = 0;
@@ -277,7 +296,7 @@ public record Rewrites(
         }
         // A script can make far more than was read, so this cannot wait for the part's end.
         if (heldBytes >= HELD_BYTES / 2 || from + i + 1 == found.size()) {
-          results.putAll(apply(target, actions));
+          results.putAll(apply(writers.get(), actions));
           actions.clear();
           heldBytes = 0;
         }
@@ -295,9 +314,8 @@ public record Rewrites(
     return ReadEndpoints.listing(stored, id);
   }
 
-  private Map<String, Result> apply(OpenIndex target, List<Action> actions) {
-    List<ActionResult> outcomes =
-        new Writer(indexes, documents, target, permit, arrival, memory).apply(actions, null);
+  private static Map<String, Result> apply(Writer writer, List<Action> actions) {
+    List<ActionResult> outcomes = writer.apply(actions, null);
     var results = new HashMap<String, Result>();
     for (int i = 0; i < actions.size(); i++) {
       ActionResult outcome = outcomes.get(i);

@@ -14,6 +14,7 @@ import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.store.Stamps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -72,6 +73,9 @@ final class Writer {
   /** Why the map could not be changed or confirmed. Each further try would wait as long again. */
   private @Nullable ApiException uncoordinated;
 
+  /** By id, the date that its write carries. */
+  private Function<String, WriteOp.Arrival> dates;
+
   /** Takes the one index to write to, or null to find or create each action's by name. */
   Writer(
       Indexes indexes,
@@ -81,6 +85,7 @@ final class Writer {
       WriteOp.Arrival arrival,
       MemoryBudget.Claim memory) {
     this.arrival = arrival;
+    dates = _ -> arrival;
     this.permit = permit;
     this.memory = memory;
     bases = new Bases(documents, memory);
@@ -88,6 +93,12 @@ final class Writer {
     this.only = only;
     this.indexes = indexes;
     this.documents = documents;
+  }
+
+  /** Makes its writes those of a task, which give way to the requests that came after it. */
+  Writer startedAt(Function<String, Stamps> startById) {
+    dates = id -> arrival.startedAt(startById.apply(id));
+    return this;
   }
 
   /** Returns one outcome per action, in order. */
@@ -416,7 +427,7 @@ final class Writer {
     if (jobs.isEmpty()) {
       return true;
     }
-    List<WriteOp> ops = jobs.stream().map(job -> job.op(arrival)).toList();
+    List<WriteOp> ops = jobs.stream().map(job -> job.op(dates.apply(job.action().id()))).toList();
     List<WriteResult> results = documents.write(ops, permit).join();
     boolean unchanged = true;
     for (int i = 0; i < jobs.size(); i++) {

@@ -52,7 +52,7 @@ import org.jspecify.annotations.Nullable;
  * One {@code _delete_by_query}, {@code _update_by_query} or {@code _reindex}. It pages through the
  * matches in order of id, and fetches each page while it writes the last. A hit is the version of a
  * listing that matched, and a delete or update holds only for that version, so no edit made since
- * is ever undone. A delete or a script also spares what was written since the request came.
+ * is ever undone. A delete, a script or a copy also spares what was written since the request came.
  */
 public final class ByQuery implements TaskWork {
   /** The pauses before whatever met an overload is tried again. */
@@ -76,8 +76,8 @@ public final class ByQuery implements TaskWork {
   private final Permit client;
 
   /**
-   * Its writes do not yield, since a date grows vague over hours. Their conditions guard them
-   * instead.
+   * Its writes do not yield by this, since a date grows vague over hours. They go by {@link
+   * #starts}.
    */
   private final WriteOp.Arrival arrival;
 
@@ -401,6 +401,6 @@ public final class ByQuery implements TaskWork {
       target = indexes.findOrCreate(destination.index(), arrival.request(), permit);
       refuseIfSource(target.name()); // The name may have become an alias since the request came.
     }
-    return rewrites.copy(found, stored -> stillMatches(page, stored), destination, target);
+    return rewrites.copy(found, stored -> stillMatches(page, stored), starts, destination, target);
   }
 }

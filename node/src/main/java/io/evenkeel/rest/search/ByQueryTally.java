@@ -55,7 +55,7 @@ final class ByQueryTally {
   /** Takes the result of one write. */
   synchronized void add(String index, String id, Rewrites.Result result) {
     ApiException error = result.error();
-    if (result.done().equals("noop") && request.script() != null) {
+    if (result.done().equals("noop")) {
       noops++;
       return;
     } else if (error == null) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
 import io.evenkeel.map.Seal;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -280,7 +279,6 @@ class LateChangesTest {
   }
 
   @Test
-  @KnownBug(value = "given-up-reindex-overwrites-later-writes", failsAt = "the later write")
   void aReindexThatWaitsOverwritesNoLaterWrite() {
     String reindex = "POST /_reindex {'source': {'index': 'jobs'}, 'dest': {'index': 'a'}}";
     play(
