@@ -9,7 +9,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Fixed, but for an assumption |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
-| [A reindex that was given up overwrites later writes](given-up-reindex-overwrites-later-writes.md) | Open |
 | [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | No fix is possible |
 | [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Fixed, but for an assumption |
 | [The advice for a table with two columns of ids overwrote rows](advised-id-field-overwrites-namesakes.md) | Fixed |
@@ -53,6 +52,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A box with geohash corners missed listings inside it](geohash-box-corners.md) | Fixed |
 | [A deletion that was given up at a frozen router erased a later index](given-up-deletion-erases-the-new-index.md) | Fixed |
 | [An index's deletion was carried out after its client had hung up](given-up-index-change-lands-late.md) | Fixed |
+| [A reindex that was given up overwrote later writes](given-up-reindex-overwrites-later-writes.md) | Fixed |
 | [A task started after its client had hung up](given-up-task-deletes-later-write.md) | Fixed |
 | [A given-up write of a new id outlived a later delete by query](given-up-write-follows-delete-by-query.md) | Fixed |
 | [A held-up write outlives the deletion of its index, if its alias is then put on another](given-up-write-follows-its-alias-past-a-wipe.md) | Fixed |

@@ -169,9 +169,7 @@ public final class Versions {
       case NOT_FOUND -> written(WriteResult.Effect.NOT_FOUND, item, copies);
       case DEFERRED -> passedOver(op, item);
       case CONFLICT, CONFLICT_ABSENT ->
-          !hasBasis(op, item)
-              ? WriteErrors.OTHER_BASIS
-              : versionConflict(op, explain(op, item));
+          !hasBasis(op, item) ? WriteErrors.OTHER_BASIS : versionConflict(op, explain(op, item));
     };
   }
 

@@ -80,7 +80,14 @@ public record WriteOp(
 
     public static Arrival of(Arrived request, boolean yields) {
       return new Arrival(
-          request.nanos(), yields, request.heldNanos(), yields, false, request.doubtNanos(), null, null);
+          request.nanos(),
+          yields,
+          request.heldNanos(),
+          yields,
+          false,
+          request.doubtNanos(),
+          null,
+          null);
     }
 
     /** That of the request's update of those fields. */

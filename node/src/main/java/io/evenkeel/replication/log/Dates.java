@@ -74,8 +74,8 @@ record Dates(
   }
 
   /**
-   * When a task's request came. Its start bounds the drift since, unless a change of leader may have
-   * cost the group's clock some time.
+   * When a task's request came. Its start bounds the drift since, unless a change of leader may
+   * have cost the group's clock some time.
    */
   private long cameAbout(long routerNanos, Stamps start) {
     long byRouter = ifSent(sentAbout, routerNanos);

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * The deletes by query that a member knows of. They leave no stamps on the ids that they did not
- * find, so earlier writes are judged by this. A task can be earlier by days, so they are kept
- * for as long as their index exists. Times are on the server's clock.
+ * find, so earlier writes are judged by this. A task can be earlier by days, so they are kept for
+ * as long as their index exists. Times are on the server's clock.
  */
 public final class RecentDeletes {
   private static final int MOST_BYTES = 64 << 10;

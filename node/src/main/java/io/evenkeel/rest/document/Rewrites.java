@@ -219,12 +219,16 @@ public record Rewrites(
   }
 
   /**
-   * Copies each listing as it is now. One that is deleted or no longer matches has no result. What a
-   * later request has left in the target is kept: that is a noop if it is known to replace the whole
-   * copy, and otherwise a conflict.
+   * Copies each listing as it is now. One that is deleted or no longer matches has no result. What
+   * a later request has left in the target is kept: that is a noop if it is known to replace the
+   * whole copy, and otherwise a conflict.
    */
   public Map<String, Result> copy(
-      List<Listing> found, Predicate<Listing> matches, Map<Integer, Stamps> starts, Destination destination, OpenIndex target) {
+      List<Listing> found,
+      Predicate<Listing> matches,
+      Map<Integer, Stamps> starts,
+      Destination destination,
+      OpenIndex target) {
     return withSources(
         found,
         () -> writer(target, starts),
@@ -257,7 +261,10 @@ public record Rewrites(
 
   /** It reads the sources a part at a time, so that they are never all in memory. */
   private Map<String, Result> withSources(
-      List<Listing> found, Supplier<Writer> writers, Consumer<Stream<ReadResult>> ahead, Rewrite rewrite) {
+      List<Listing> found,
+      Supplier<Writer> writers,
+      Consumer<Stream<ReadResult>> ahead,
+      Rewrite rewrite) {
     var results = new HashMap<String, Result>();
     var actions = new ArrayList<Action>();
     long heldBytes = 0;

@@ -142,8 +142,10 @@ class UnloggedOutcomesTest {
     Destination whole =
         new Destination("jobs", false, "internal", SourceFilter.fromParameters(Map.of()));
 
-    assertThat(rewrites.copy(hits, _ -> false, cluster.starts(), whole, rewrites.index())).isEmpty();
-    assertThat(rewrites.copy(hits, _ -> true, cluster.starts(), whole, rewrites.index())).hasSize(1);
+    assertThat(rewrites.copy(hits, _ -> false, cluster.starts(), whole, rewrites.index()))
+        .isEmpty();
+    assertThat(rewrites.copy(hits, _ -> true, cluster.starts(), whole, rewrites.index()))
+        .hasSize(1);
   }
 
   @Test
