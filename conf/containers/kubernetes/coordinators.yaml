@@ -16,6 +16,23 @@ spec:
   selector:
     matchLabels: {app: evenkeel, role: coordinator}
 ---
+apiVersion: v1
+kind: ServiceAccount
+metadata: {name: coordinator}
+---
+# A coordinator deletes its ticket before it founds the cluster. It needs the API for nothing else.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: delete-tickets}
+rules:
+  - {apiGroups: [""], resources: [secrets], resourceNames: [evenkeel-tickets], verbs: [patch]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: {name: delete-tickets}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: delete-tickets}
+subjects: [{kind: ServiceAccount, name: coordinator}]
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: coordinator}
@@ -29,7 +46,7 @@ spec:
     metadata:
       labels: {app: evenkeel, role: coordinator}
     spec:
-      automountServiceAccountToken: false
+      serviceAccountName: coordinator
       enableServiceLinks: false
       terminationGracePeriodSeconds: 30
       securityContext:
@@ -54,7 +71,10 @@ spec:
             - --bind=$(POD_IP)
             - --metrics-port=9400
             - --tickets=/etc/evenkeel-tickets
+            - --tickets-secret=https://$(KUBERNETES_SERVICE_HOST):$(KUBERNETES_SERVICE_PORT)/api/v1/namespaces/$(NAMESPACE)/secrets/evenkeel-tickets
+            - --service-account=/var/run/secrets/kubernetes.io/serviceaccount
           env:
+            - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
           ports:

@@ -28,7 +28,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 35
       securityContext:
         runAsNonRoot: true
         fsGroup: 1000
@@ -57,6 +57,9 @@ spec:
           ports:
             - {name: nodes, containerPort: 9300}
             - {name: https, containerPort: 9200}
+          # The service goes on sending new connections for a moment after a pod is told to stop.
+          lifecycle:
+            preStop: {exec: {command: [sleep, "5"]}}
           startupProbe:
             httpGet: {scheme: HTTPS, port: https, path: /_evenkeel/live}
             periodSeconds: 2

@@ -17,8 +17,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -31,10 +34,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs the commands of {@code conf/containers} as processes. Each container gets a loopback address
- * under its name, and only folders and port numbers are replaced.
+ * under its name, and only folders and port numbers are replaced. A {@link SecretApi} stands in for
+ * Kubernetes.
  */
 class ContainersIT {
   private static final Path FILES = Path.of("conf/containers");
+  private static final String NAMESPACE = "evenkeel";
   private static final YAMLMapper YAML = new YAMLMapper();
 
   private record Container(String host, String ip, List<String> command, List<String> probes) {}
@@ -64,27 +69,39 @@ class ContainersIT {
             (name, service) ->
                 services.add(
                     new Container(
-                        name, ip(0, services.size()), texts(service.path("command")), List.of())));
+                        name, ip(0, services.size()), texts(service.path("command")).stream().map(this::local).toList(), List.of())));
     init(services, "coordinator-%d"::formatted);
     found();
+    assertThat(dir.resolve("tickets")).isEmptyDirectory();
     restart(services);
+    assertEmptyDisksWait();
+  }
 
-    kill();
-    start("other-disks");
-    assertThat(
-            Wait.until(
-                Duration.ofMinutes(1),
-                () ->
-                    contentOf(log("other-disks", services.getFirst()).toFile())
-                        .contains("has no store, and nor has any other")))
-        .isTrue();
+  /** The pods' mount of the secret lags, and so still has the tickets that they have used. */
+  @Test
+  void podsOnEmptyDisksFoundNoSecondClusterWhileTheTicketsLast() throws Exception {
+    try (SecretApi api = api()) {
+      init(pods(0, api), "coordinator-%d.coordinator"::formatted);
+      api.create(dir.resolve("tickets"));
+      Path mounted = Files.createDirectory(dir.resolve("mounted"));
+      copyFiles(dir.resolve("tickets"), mounted);
+      found();
+      copyFiles(mounted, dir.resolve("tickets"));
+      assertEmptyDisksWait();
+    }
   }
 
   @Test
-  void soDoThePodsWhenTheyMoveToOtherNodesAndAddresses() throws IOException {
-    init(pods(0), "coordinator-%d.coordinator"::formatted);
-    found();
-    restart(pods(1));
+  void soDoThePodsWhenTheyMoveToOtherNodesAndAddresses() throws Exception {
+    List<Container> moved;
+    try (SecretApi api = api()) {
+      init(pods(0, api), "coordinator-%d.coordinator"::formatted);
+      api.create(dir.resolve("tickets"));
+      found();
+      assertThat(api.data()).isEmpty();
+      moved = pods(1, api);
+    }
+    restart(moved); // The API is down.
     for (Container pod : containers) {
       for (String probe : pod.probes) {
         URI url = URI.create(local(probe));
@@ -102,33 +119,76 @@ class ContainersIT {
     }
   }
 
+  private void assertEmptyDisksWait() throws IOException {
+    kill();
+    start("other-disks");
+    assertThat(
+            Wait.until(
+                Duration.ofMinutes(1),
+                () ->
+                    contentOf(log("other-disks", containers.getFirst()).toFile())
+                        .contains("has no store, and nor has any other")))
+        .as("empty disks wait")
+        .isTrue();
+  }
+
+  /** It serves the secret that the coordinators mount, and that their account may patch. */
+  private SecretApi api() throws IOException, GeneralSecurityException {
+    var kinds = new HashMap<String, JsonNode>();
+    objects("coordinators.yaml").forEach(each -> kinds.put(each.path("kind").asText(), each));
+    JsonNode pod = kinds.get("StatefulSet").at("/spec/template/spec");
+    JsonNode binding = kinds.get("RoleBinding");
+    JsonNode rule = kinds.get("Role").at("/rules/0");
+    String secret = rule.at("/resourceNames/0").asText();
+    assertThat(binding.at("/subjects/0/name"))
+        .isEqualTo(pod.path("serviceAccountName"))
+        .isEqualTo(kinds.get("ServiceAccount").at("/metadata/name"));
+    assertThat(binding.at("/roleRef/name")).isEqualTo(kinds.get("Role").at("/metadata/name"));
+    assertThat(texts(rule.path("verbs"))).containsExactly("patch");
+    assertThat(pod.findValuesAsText("secretName")).contains(secret);
+    return new SecretApi(
+        "/api/v1/namespaces/" + NAMESPACE + "/secrets/" + secret, dir.resolve("account"));
+  }
+
+  private static List<JsonNode> objects(String file) throws IOException {
+    return YAML.readerFor(JsonNode.class)
+        .<JsonNode>readValues(FILES.resolve("kubernetes").resolve(file).toFile())
+        .readAll();
+  }
+
+  /** Leaves out folders, as a secret does. */
+  private static void copyFiles(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.list(from)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.copy(file, to.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+
   /** All coordinators, and the first pod of every other set. */
-  private static List<Container> pods(int generation) throws IOException {
+  private List<Container> pods(int generation, SecretApi api) throws IOException {
     var pods = new ArrayList<Container>();
-    Path folder = FILES.resolve("kubernetes");
-    for (String file :
-        texts(YAML.readTree(folder.resolve("kustomization.yaml").toFile()).path("resources"))) {
-      for (JsonNode set :
-          YAML.readerFor(JsonNode.class)
-              .<JsonNode>readValues(folder.resolve(file).toFile())
-              .readAll()) {
+    for (String file : texts(objects("kustomization.yaml").getFirst().path("resources"))) {
+      for (JsonNode set : objects(file)) {
         String name = set.at("/metadata/name").asText();
         int count = name.equals("coordinator") ? set.at("/spec/replicas").asInt() : 1;
         for (int i = 0; i < count && set.path("spec").has("template"); i++) {
-          pods.add(pod(set.path("spec"), name + "-" + i, ip(generation, pods.size())));
+          pods.add(pod(set.path("spec"), name + "-" + i, ip(generation, pods.size()), api));
         }
       }
     }
     return pods;
   }
 
-  private static Container pod(JsonNode set, String name, String ip) {
+  private Container pod(JsonNode set, String name, String ip, SecretApi api) {
     JsonNode container = set.at("/template/spec/containers/0");
-    String command = String.join(" ", texts(container.path("args")));
+    String command = local(String.join(" ", texts(container.path("args"))))
+ .replace("$(KUBERNETES_SERVICE_HOST)", SecretApi.HOST).replace("$(KUBERNETES_SERVICE_PORT)", "" + api.port());
     for (JsonNode variable : container.path("env")) {
       String value =
           switch (variable.at("/valueFrom/fieldRef/fieldPath").asText()) {
             case "metadata.name" -> name;
+            case "metadata.namespace" -> NAMESPACE;
             case "status.podIP" -> ip;
             case "spec.nodeName" -> "node-" + ip;
             case "metadata.labels['zone']" -> set.at("/template/metadata/labels/zone").asText();
@@ -154,7 +214,7 @@ class ContainersIT {
         probes);
   }
 
-  private void init(List<Container> first, IntFunction<String> coordinator) {
+  private void init(List<Container> first, IntFunction<String> coordinator) throws IOException {
     containers = first;
     Launcher.succeed(
         "init",
@@ -169,12 +229,12 @@ class ContainersIT {
         IntStream.range(0, 3)
             .mapToObj(i -> local(coordinator.apply(i) + ":9300"))
             .collect(Collectors.joining(",", "--coordinators=", "")));
+    copyFiles(settings().dir(), Files.createDirectory(dir.resolve("settings")));
   }
 
   private void found() throws IOException {
     start("disks");
     whenGreen(Request.put("/jobs/_doc/1", "{}"));
-    assertThat(dir.resolve("tickets")).isEmptyDirectory();
   }
 
   private void restart(List<Container> next) throws IOException {
@@ -221,9 +281,10 @@ class ContainersIT {
           each.command.stream()
               .map(
                   word ->
-                      local(word)
+                      word
+.replace("/var/run/secrets/kubernetes.io/serviceaccount", dir.resolve("account").toString())
                           .replace("/etc/evenkeel-tickets", dir.resolve("tickets").toString())
-                          .replace("/etc/evenkeel", settings().dir().toString())
+                          .replace("/etc/evenkeel", dir.resolve("settings").toString())
                           .replace("/var/lib/evenkeel", volume.toString()));
       var builder =
           new ProcessBuilder(Stream.concat(Stream.of("bin/evenkeel"), arguments).toList())

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.net.ClientTls;
 import io.evenkeel.certs.Authority;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Wait;
-import io.evenkeel.tools.client.Trust;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -72,7 +72,7 @@ class HttpsTest {
     try (var server = HttpServer.startPrivate(files, route);
         var tcp = new NeverHalfClosed(server.port())) {
       Socket tls =
-          Trust.only(dir.resolve("ca.pem"))
+          ClientTls.trusting(dir.resolve("ca.pem"))
               .getSocketFactory()
               .createSocket(tcp, "localhost", server.port(), false);
       tls.getOutputStream()
@@ -102,7 +102,7 @@ class HttpsTest {
                 MemoryBudget.ofHeap(),
                 new Departure(Clock.SYSTEM));
         Socket tls =
-            Trust.only(dir.resolve("ca.pem"))
+            ClientTls.trusting(dir.resolve("ca.pem"))
                 .getSocketFactory()
                 .createSocket("localhost", server.port())) {
       String requests =

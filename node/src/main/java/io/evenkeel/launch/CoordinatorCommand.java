@@ -4,11 +4,13 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.coordinator.CoordinatorNode;
 import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,10 +28,16 @@ final class CoordinatorCommand extends NodeCommand {
   @Option(names = "--tickets", paramLabel = "DIR", description = Tickets.HELP)
   private @Nullable Path tickets;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable TicketSecret secret;
+
   @Mixin private MetricsOption metrics = new MetricsOption();
 
   @Override
   AutoCloseable start(ClusterConfig cluster) throws IOException {
+    if (secret != null && tickets == null) {
+      throw new CommandException("--tickets-secret needs --tickets, where the secret is mounted.");
+    }
     int count = cluster.coordinators().size();
     int number =
         IntStream.range(0, count)
@@ -45,7 +53,8 @@ final class CoordinatorCommand extends NodeCommand {
       FirstStart.prepare(cluster, number, node.data());
     }
     if (tickets != null) {
-      new Tickets(tickets).redeem(cluster, number, node.data(), Instant.now());
+      Tickets.Keeper keeper = secret == null ? DurableFiles::delete : secret;
+      new Tickets(tickets).redeem(cluster, number, node.data(), Instant.now(), keeper);
     }
     CoordinatorNode coordinator = CoordinatorNode.start(cluster, node);
     metrics.readyWhen(coordinator::isReady);

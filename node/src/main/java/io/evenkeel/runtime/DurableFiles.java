@@ -73,6 +73,13 @@ public final class DurableFiles {
     }
   }
 
+  /** Returns whether it was this call that deleted the file. */
+  public static boolean delete(Path file) throws IOException {
+    boolean deleted = Files.deleteIfExists(file);
+    sync(requireNonNull(file.toAbsolutePath().getParent()));
+    return deleted;
+  }
+
   /** Creates a folder and those above it. The attributes are for the folder alone. */
   public static void createFolder(Path folder, FileAttribute<?>... attributes) throws IOException {
     Path parent = folder.toAbsolutePath().getParent();

@@ -1,10 +1,13 @@
 package io.evenkeel.launch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.coordinator.CoordinatorNode;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -16,6 +19,7 @@ class TicketsTest {
   private static final Instant UNTIL = Instant.ofEpochSecond(100);
 
   @TempDir Path dir;
+  private Tickets.Keeper keeper = DurableFiles::delete;
 
   @Test
   void aTicketFoundsOnlyItsOwnClusterOnceAndInTime() throws IOException {
@@ -28,9 +32,28 @@ class TicketsTest {
     assertThat(founds(tickets, "one", 1, "d", UNTIL)).isFalse();
   }
 
+  @Test
+  void aTicketThatCannotBeDeletedFoundsNothingAndStopsNoRestart() throws IOException {
+    var tickets = new Tickets(dir.resolve("tickets"));
+    tickets.issue(cluster("one"), UNTIL);
+    assertThat(founds(tickets, "one", 0, "used", Instant.EPOCH)).isTrue();
+    tickets.issue(cluster("one"), UNTIL);
+    keeper =
+        _ -> {
+          throw new IOException("Read-only file system");
+        };
+
+    assertThatThrownBy(() -> founds(tickets, "one", 0, "empty", Instant.EPOCH))
+        .isInstanceOf(CommandException.class)
+        .hasMessageContaining("Read-only");
+    assertThat(CoordinatorNode.hasStore(dir.resolve("empty"))).isFalse();
+    assertThat(founds(tickets, "one", 0, "used", Instant.EPOCH)).isTrue();
+    assertThat(founds(tickets, "one", 0, "empty", UNTIL)).isFalse();
+  }
+
   private boolean founds(Tickets tickets, String id, int coordinator, String disk, Instant now)
       throws IOException {
-    tickets.redeem(cluster(id), coordinator, dir.resolve(disk), now);
+    tickets.redeem(cluster(id), coordinator, dir.resolve(disk), now, keeper);
     return CoordinatorNode.hasStore(dir.resolve(disk));
   }
 

@@ -1,5 +1,6 @@
 package io.evenkeel.tools.client;
 
+import io.evenkeel.net.ClientTls;
 import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -32,7 +33,7 @@ public final class ClusterClient implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT);
     if (endpoint.authority() != null) {
-      builder.sslContext(Trust.only(endpoint.authority()));
+      builder.sslContext(ClientTls.trusting(endpoint.authority()));
     }
     http = builder.build();
     authorization = endpoint.authorization();

@@ -1,4 +1,4 @@
-package io.evenkeel.tools.client;
+package io.evenkeel.net;
 
 import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
@@ -12,11 +12,11 @@ import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** Builds the TLS settings that trust one cluster's certificate authority and nothing else. */
-public final class Trust {
-  private Trust() {}
+/** Builds the TLS settings that trust one certificate authority and nothing else. */
+public final class ClientTls {
+  private ClientTls() {}
 
-  public static SSLContext only(Path authority) {
+  public static SSLContext trusting(Path authority) {
     try (InputStream in = Files.newInputStream(authority)) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
