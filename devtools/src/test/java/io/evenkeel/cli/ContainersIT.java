@@ -69,7 +69,10 @@ class ContainersIT {
             (name, service) ->
                 services.add(
                     new Container(
-                        name, ip(0, services.size()), texts(service.path("command")).stream().map(this::local).toList(), List.of())));
+                        name,
+                        ip(0, services.size()),
+                        texts(service.path("command")).stream().map(this::local).toList(),
+                        List.of())));
     init(services, "coordinator-%d"::formatted);
     found();
     assertThat(dir.resolve("tickets")).isEmptyDirectory();
@@ -182,8 +185,10 @@ class ContainersIT {
 
   private Container pod(JsonNode set, String name, String ip, SecretApi api) {
     JsonNode container = set.at("/template/spec/containers/0");
-    String command = local(String.join(" ", texts(container.path("args"))))
- .replace("$(KUBERNETES_SERVICE_HOST)", SecretApi.HOST).replace("$(KUBERNETES_SERVICE_PORT)", "" + api.port());
+    String command =
+        local(String.join(" ", texts(container.path("args"))))
+            .replace("$(KUBERNETES_SERVICE_HOST)", SecretApi.HOST)
+            .replace("$(KUBERNETES_SERVICE_PORT)", "" + api.port());
     for (JsonNode variable : container.path("env")) {
       String value =
           switch (variable.at("/valueFrom/fieldRef/fieldPath").asText()) {
@@ -281,8 +286,9 @@ class ContainersIT {
           each.command.stream()
               .map(
                   word ->
-                      word
-.replace("/var/run/secrets/kubernetes.io/serviceaccount", dir.resolve("account").toString())
+                      word.replace(
+                              "/var/run/secrets/kubernetes.io/serviceaccount",
+                              dir.resolve("account").toString())
                           .replace("/etc/evenkeel-tickets", dir.resolve("tickets").toString())
                           .replace("/etc/evenkeel", dir.resolve("settings").toString())
                           .replace("/var/lib/evenkeel", volume.toString()));

@@ -39,7 +39,7 @@ final class SecretApi implements AutoCloseable {
     Authority authority = Authority.create("kubernetes");
     Authority.writeTrusted(Files.createDirectories(account).resolve("ca.crt"), List.of(authority));
     Files.writeString(account.resolve("token"), TOKEN);
-    server = HttpsServer.create(new InetSocketAddress(InetAddress.getByName(HOST), 0), 0);
+    server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setHttpsConfigurator(new HttpsConfigurator(tls(authority.issueForHttps(List.of(HOST)))));
     server.createContext(
         "/",

@@ -39,7 +39,8 @@ public record Tickets(Path folder) {
   }
 
   /** Makes the coordinator's first store if it has none and may. Its ticket goes in any case. */
-  void redeem(ClusterConfig cluster, int coordinator, Path data, Instant now, Keeper keeper) throws IOException {
+  void redeem(ClusterConfig cluster, int coordinator, Path data, Instant now, Keeper keeper)
+      throws IOException {
     Path file = file(coordinator);
     if (!Files.exists(file)) {
       return;
