@@ -64,6 +64,12 @@ public final class VerifyCommand implements Callable<Integer> {
   private int seconds;
 
   @Option(
+      names = "--until",
+      paramLabel = "FILE",
+      description = "With --url: go on until this file exists, in place of --seconds.")
+  private @Nullable Path until;
+
+  @Option(
       names = "--recreate-seconds",
       paramLabel = "N",
       description = "Afterwards, delete and create the index again and again for so long.")
@@ -121,6 +127,9 @@ public final class VerifyCommand implements Callable<Integer> {
     if (local && !index.equals(Listings.OWN_INDEX)) {
       throw new CommandException("--guest needs --url.");
     }
+    if (until != null && (local || seconds > 0 || recreateSeconds > 0)) {
+      throw new CommandException("--until needs --url, and goes with no other time.");
+    }
     if (recreateSeconds > 0 && !index.equals(Listings.OWN_INDEX)) {
       throw new CommandException("A guest never deletes the index; leave out --recreate-seconds.");
     }
@@ -131,10 +140,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     out().printf("Seed %d. The history goes to %s.%n", seed, history);
     if (!local) {
-      record(
-          remote.endpoint(),
-          history,
-          (_, _, _, time) -> Wait.sleep(Duration.ofSeconds(time == 0 ? 60 : time)));
+      record(remote.endpoint(), history, (_, _, _, time) -> standBy(time));
       return HistoryReport.print(List.of(history), List.of(), out());
     }
     recordLocally(folder, history);
@@ -143,6 +149,16 @@ public final class VerifyCommand implements Callable<Integer> {
       IOUtils.rm(folder.resolve("nodes"));
     }
     return exit;
+  }
+
+  private void standBy(int time) {
+    if (until == null) {
+      Wait.sleep(Duration.ofSeconds(time == 0 ? 60 : time));
+      return;
+    }
+    while (!Files.exists(until)) {
+      Wait.sleep(Duration.ofMillis(200));
+    }
   }
 
   private void recordLocally(Path folder, Path history) throws IOException {
