@@ -498,7 +498,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Covering a slow server takes requests of its own](covers-take-requests-of-their-own.md) | Open |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
-| [A first load stalls in groups of five](first-load-stalls-in-groups-of-five.md) | Open |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Open |
 | [Cold small servers are slow](k21-cold-small-servers.md) | Open |
@@ -532,6 +531,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A facet of several indexes was refused if one lacked its field](facet-on-a-field-that-one-index-lacks.md) | Fixed |
 | [The second page was a 404 if only the first asked for facets](facets-end-paging.md) | Fixed |
 | [A first load took words that could be level to 1.45x](first-load-excuses-words.md) | Fixed |
+| [A first load stalls in groups of five](first-load-stalls-in-groups-of-five.md) | Fixed |
 | [`load` gives up when one of the routers in `--url` is frozen](frozen-router-in-url.md) | Fixed |
 | [Disks that filled during a load ended searches](full-disks-break-the-index.md) | Fixed |
 | [Green came and went while groups changed hands](green-comes-and-goes.md) | Fixed |

@@ -35,8 +35,8 @@ final class PartPlacement {
   /** A server forgets a grant long after this. */
   private static final long LEASE_NANOS = Duration.ofSeconds(4).toNanos();
 
-  /** A new listing that is refused asks the other members, and then those that had some room. */
-  private static final int RETRIES = 4;
+  /** Enough for a group of three: see {@link #claim()}. */
+  private static final int LEAST_RETRIES = 4;
 
   private static final class Entry {
     final Unplaced write;
@@ -125,7 +125,12 @@ final class PartPlacement {
 
   /** Claims the room. It completes at once if none must be asked for, and never fails. */
   synchronized CompletableFuture<Void> claim() {
-    return claim(List.copyOf(entries.values()), RETRIES).thenRun(this::claimed);
+    // A new listing that is refused asks all other members, and then two that had some room.
+    int retries =
+        entries.values().stream()
+            .mapToInt(entry -> entry.write.candidates().length + 1)
+            .reduce(LEAST_RETRIES, Math::max);
+    return claim(List.copyOf(entries.values()), retries).thenRun(this::claimed);
   }
 
   private CompletableFuture<Void> claim(List<Entry> some, int retries) {

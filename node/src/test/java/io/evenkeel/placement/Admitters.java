@@ -6,8 +6,10 @@ import io.evenkeel.placement.gate.Passes;
 import io.evenkeel.placement.gate.Shortages;
 import io.evenkeel.placement.gate.Window;
 import io.evenkeel.placement.moves.MoveDriver;
+import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.replication.Placer;
+import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,26 +20,24 @@ public final class Admitters {
 
   public static Placer beside(
       MoveDriver moves, MoveDriver.Tools tools, MapSource maps, Ledger ledger, Network network) {
-    var waits = new BalanceWaits(tools.loop(), () -> {});
-    var windows = new HashMap<Long, Window>();
-    var placing =
-        new Placing(
-            tools.loads(),
-            ledger,
-            new Shortages(tools.loop()),
-            waits,
-            index ->
-                windows.computeIfAbsent(
-                    index,
-                    _ ->
-                        new Window(
-                            tools.loop(), () -> Duration.ofMillis(20), () -> Duration.ZERO)));
     return new Admitter(
         tools.loop(),
         maps,
         moves,
-        placing,
+        placing(tools.loop(), tools.loads(), ledger, new Shortages(tools.loop())),
         tools.tickets(),
         new Passes(tools.loop(), network, maps, () -> SteeredWords.NONE, 1));
+  }
+
+  static Placing placing(Loop loop, Loads loads, Ledger ledger, Shortages shortages) {
+    var windows = new HashMap<Long, Window>();
+    return new Placing(
+        loads,
+        ledger,
+        shortages,
+        new BalanceWaits(loop, () -> {}),
+        index ->
+            windows.computeIfAbsent(
+                index, _ -> new Window(loop, () -> Duration.ofMillis(20), () -> Duration.ZERO)));
   }
 }

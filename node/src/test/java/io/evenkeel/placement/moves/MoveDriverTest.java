@@ -10,6 +10,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.placement.Admitters;
 import io.evenkeel.placement.FakeWaiter;
+import io.evenkeel.placement.NoWords;
 import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.counts.WordFinder.Found;
 import io.evenkeel.placement.gate.GateProtocol.Answer;
@@ -20,7 +21,6 @@ import io.evenkeel.placement.gate.Shortages;
 import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.rule.Leaders;
-import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Mover;
@@ -373,23 +373,6 @@ class MoveDriverTest {
     return group.plan(maps.current(), members, 0, 1, false).stream()
         .map(move -> move.listing().id().id())
         .toList();
-  }
-
-  private static final class NoWords implements Ledger.Counts {
-    @Override
-    public int count(long word) {
-      return 0;
-    }
-
-    @Override
-    public int[] counts(SteeredWords list) {
-      return new int[list.size()];
-    }
-
-    @Override
-    public int[] mostOutside(SteeredWords list) {
-      return new int[0];
-    }
   }
 
   private final class Records implements RecordReader {
