@@ -297,10 +297,10 @@ public final class Rescue {
     if (header == null && !remains.readsAsAbsent(key)) {
       return false;
     }
-    if (!compressor.hasDictionaryFor(row.value())) {
+    Listing listing = compressor.listingIfWhole(row.value());
+    if (listing == null) {
       return false;
     }
-    Listing listing = compressor.listingIn(row.value());
     listings++;
     add(
         GroupRepair.rowsOf(

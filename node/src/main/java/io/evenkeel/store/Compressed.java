@@ -4,6 +4,7 @@ import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.MalformedException;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source as one store has it: the JSON's checksum in 8 bytes, its length, the number of its
@@ -16,6 +17,8 @@ record Compressed(
     long checksum,
     int length,
     int frameAt) {
+  static final String UNSOUND = "a source that does not decompress to its checksum";
+
   static Compressed of(Compressor compressor, ZstdDictionary dictionary, byte[] json) {
     long checksum = Source.checksumOf(json);
     var head = new ByteWriter(2 * Long.BYTES);
@@ -39,10 +42,15 @@ record Compressed(
   }
 
   byte[] decompress() {
-    byte[] json = dictionary.decompress(bytes, frameAt, length);
-    if (json == null || Source.checksumOf(json) != checksum) {
-      throw compressor.condemn("it holds a source that does not decompress to its checksum");
+    byte[] json = decompressIfSound();
+    if (json == null) {
+      throw compressor.condemn("it holds " + UNSOUND);
     }
     return json;
+  }
+
+  byte @Nullable [] decompressIfSound() {
+    byte[] json = dictionary.decompress(bytes, frameAt, length);
+    return json != null && Source.checksumOf(json) == checksum ? json : null;
   }
 }

@@ -35,6 +35,9 @@ public final class Compressor {
 
   private volatile boolean on;
 
+  /** Whether it decompresses each source that it reads, so that no bad one gets into its store. */
+  private boolean checksAtOnce;
+
   Compressor(Disk disk, Listener listener) {
     this.disk = disk;
     this.listener = listener;
@@ -52,6 +55,7 @@ public final class Compressor {
       compressor.add(each);
     }
     compressor.on = on;
+    compressor.checksAtOnce = true;
     return compressor;
   }
 
@@ -116,14 +120,13 @@ public final class Compressor {
         : RecordStore.ENTRY.encode(entry);
   }
 
-  /** For a listing's row. */
-  public boolean hasDictionaryFor(byte[] row) {
+  /** As {@link #listingIn}, but null if only its source cannot be read. */
+  public @Nullable Listing listingIfWhole(byte[] row) {
     Listing stored = RecordStore.LISTING.decodeAsStored(row);
     try {
-      var _ = isCompressed(row) ? readable(stored) : stored;
-      return true;
+      return isCompressed(row) ? readable(stored) : stored;
     } catch (MalformedException _) {
-      return false;
+      return null;
     }
   }
 
@@ -152,9 +155,14 @@ public final class Compressor {
 
   private Listing readable(Listing stored) {
     byte @Nullable [] bytes = stored.source();
-    return bytes == null
-        ? stored
-        : stored.withJson(new Source(Compressed.read(this, bytes, this::numbered)));
+    if (bytes == null) {
+      return stored;
+    }
+    Compressed source = Compressed.read(this, bytes, this::numbered);
+    if (checksAtOnce && source.decompressIfSound() == null) {
+      throw new MalformedException(Compressed.UNSOUND);
+    }
+    return stored.withJson(new Source(source));
   }
 
   private ZstdDictionary numbered(int number) {

@@ -297,6 +297,39 @@ class CompressionTest {
     }
   }
 
+  /** As when memory fails before the row gets RocksDB's checksum. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRescueLeavesOutASourceThatDoesNotDecompress(boolean inTheLog) {
+    Listing harmed = listing(3);
+    try (RecordStore store = withADictionary()) {
+      var point = new LogPoint(1, 10);
+      var entry = new Entry(point, STATE.marks(), List.of(new Edit.Write(harmed, false)), null);
+      byte[] row = inTheLog ? store.compressor.encode(entry) : store.compressor.encode(harmed);
+      row[row.length / 2] ^= 1;
+      RecordStore.writeNow(
+          store.disk(),
+          List.of(
+              inTheLog
+                  ? new Disk.Step.Put(Disk.Table.LOG, Keys.entry(0, point.position()), row)
+                  : RecordStore.put(Keys.listing(0, harmed), row)));
+      assertThatThrownBy(() -> readWithTheLog(store)).hasMessageContaining("decompress");
+    }
+    try (RecordStore store = open("records")) {
+      assertThat(written).containsAllEntriesOf(readWithTheLog(store));
+      assertThat(read(store)).hasSize(inTheLog ? LISTINGS : LISTINGS - 1);
+      assertThat(store.isFlawed(0)).isTrue();
+    }
+  }
+
+  private static Map<String, String> readWithTheLog(RecordStore store) {
+    byte[] row = store.disk().get(Disk.Table.LOG, Keys.entry(0, 10));
+    if (row != null) {
+      store.entryIn(row).written().forEach(Listing::source);
+    }
+    return read(store);
+  }
+
   @Test
   void sourcesOfEverySizeComeBack() {
     try (RecordStore store = withADictionary()) {
