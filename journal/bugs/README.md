@@ -426,6 +426,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [While one group was down, every write with a refresh took 10 s](refresh-waits-for-a-dead-group.md) | Fixed |
 | [Preliminary searches had no time limit in all](rescorers-outlast-every-limit.md) | Fixed |
 | [One bad byte on a disk that was over half full kept its server out for good](rescue-fills-the-disk.md) | Fixed |
+| [A rescue kept the source that its store was condemned for](rescue-keeps-a-bad-source.md) | Fixed |
 | [A node that restarted among those of the next release would never have joined](restarted-node-never-learns-the-level.md) | Fixed |
 | [One restored definition stopped every server for over 20 s](restored-definition-stops-all-writes.md) | Fixed |
 | [A server that had been down for five minutes got no groups](returned-server-is-set-aside.md) | Fixed |
@@ -488,6 +489,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Tests added up counts that were read while listings moved](counts-read-in-turn.md) | Fixed |
 | [`bench` failed once `drift` had emptied its server](drift-sends-an-empty-bulk.md) | Fixed |
 | [`verify` took any 404 for success, and never sent some kinds of request](gaps-in-verify.md) | Fixed |
+| [Fault tests passed although a server never came back](green-hides-a-server-that-never-returns.md) | Fixed |
 | [Tests had been loosened, or ran too few seeds](loosened-tests.md) | Fixed |
 | [A test expected a word's name to go at the instant that its bulk ended](name-outlasts-the-bulk.md) | Fixed |
 | [The simulator called a right total wrong](simulator-blames-a-later-map.md) | Fixed |

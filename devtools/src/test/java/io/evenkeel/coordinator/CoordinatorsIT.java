@@ -68,7 +68,7 @@ class CoordinatorsIT {
 
       List.of("server-1", "server-2").forEach(local::start);
 
-      local.awaitHealth("green", LIMIT);
+      local.awaitRecovery(LIMIT);
       assertThat(cluster.send("GET", "/jobs/_doc/2", "").status()).isEqualTo(200);
     }
   }

@@ -65,7 +65,7 @@ class StoredDefinitionsIT {
       cluster.send("DELETE", "/garbled", "").orThrow();
 
       restartWith(cluster.local(), Map.of("kept", text -> text.replace("\"prose\"", "\"text\"")));
-      cluster.local().awaitHealth("green", LIMIT);
+      cluster.local().awaitRecovery(LIMIT);
       assertNursesAreIn(cluster, "board");
     }
   }

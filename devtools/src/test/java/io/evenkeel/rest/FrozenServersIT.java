@@ -58,7 +58,7 @@ class FrozenServersIT {
       Response swept = sweep.join();
       frozen.forEach(NodeFolder::resume);
       List<Integer> statuses = writes.stream().map(CompletableFuture::join).toList();
-      cluster.local().awaitHealth("green", Duration.ofSeconds(90));
+      cluster.local().awaitRecovery(Duration.ofSeconds(90));
       cluster.send("POST", "/jobs/_refresh", "").orThrow();
 
       assertThat(statuses).contains(500).isSubsetOf(500, 503);
@@ -94,7 +94,7 @@ class FrozenServersIT {
           cluster.send("POST", "/_reindex?wait_for_completion=false", copy).orThrow().json();
       cluster.send("POST", "/_aliases", move).orThrow();
       frozen.resume();
-      cluster.local().awaitHealth("green", Duration.ofSeconds(90));
+      cluster.local().awaitRecovery(Duration.ofSeconds(90));
 
       String task = "/_tasks/" + begun.get("task").asText() + "?wait_for_completion";
       JsonNode ended = cluster.send("GET", task, "").orThrow().json();

@@ -152,7 +152,7 @@ class LongOperationsIT extends SixtyListings {
                 () -> send("GET", "/_tasks", "").findValues("action").isEmpty()))
         .isTrue();
     Wait.sleep(Duration.ofSeconds(1));
-    cluster.local().awaitHealth("green", Duration.ofSeconds(90));
+    cluster.local().awaitRecovery(Duration.ofSeconds(90));
     assertThat(count("*")).isEqualTo(LISTINGS);
   }
 

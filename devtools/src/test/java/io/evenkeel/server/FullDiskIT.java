@@ -49,7 +49,7 @@ class FullDiskIT {
       explainsStoresThatCannotOpen(cluster);
 
       Files.delete(FILLER);
-      cluster.local().awaitHealth("green", LONG);
+      cluster.local().awaitRecovery(LONG);
       assertThat(put(cluster, 0)).isEqualTo(201);
       assertThat(count(cluster)).isEqualTo(11);
 

@@ -28,7 +28,7 @@ class OperatorSignalsIT {
       var node = new NodeConfig("extra", data, addresses.next(), "127.0.0.1", "m", "z", null);
       try (Server server = Server.start(cluster.local().settings().cluster(), node)) {
         assertThat(Wait.until(LONG, server::isReady)).isTrue();
-        cluster.local().awaitHealth("green", LONG);
+        cluster.local().awaitRecovery(LONG);
         assertThat(Wait.until(LONG, () -> copies(cluster) == 3 && server.isReady())).isTrue();
 
         cluster.local().nodes().forEach(NodeFolder::pause);
@@ -59,7 +59,7 @@ class OperatorSignalsIT {
           .containsExactly("server-3 down");
 
       cluster.send("POST", "/_evenkeel/lost/server-3", "").orThrow();
-      cluster.local().awaitHealth("green", LONG);
+      cluster.local().awaitRecovery(LONG);
     }
   }
 

@@ -104,7 +104,7 @@ class DamagedStoresIT {
       local.start(server.name());
     }
 
-    local.awaitHealth("green", LONG);
+    local.awaitRecovery(LONG);
     assertAllAreFound();
     assertThat(cluster.send("GET", "/jobs/_count?q=nurse", "").json().path("count").asInt())
         .isEqualTo(loaded);
@@ -155,7 +155,7 @@ class DamagedStoresIT {
     assertThat(cluster.send("GET", "/jobs/_doc/" + BULK, "").status()).isEqualTo(503);
 
     cluster.send("POST", "/_evenkeel/accept_rollback", "").orThrow();
-    local.awaitHealth("green", LONG);
+    local.awaitRecovery(LONG);
     loaded = BULK;
     assertAllAreFound();
     assertThat(cluster.send("GET", "/jobs/_count", "").json().path("count").asInt())
@@ -196,7 +196,7 @@ class DamagedStoresIT {
     assertThat(aside).isDirectory();
     local.node("server-1").resume();
 
-    local.awaitHealth("green", LONG);
+    local.awaitRecovery(LONG);
     assertThat(aside).doesNotExist();
     assertAllAreFound();
   }

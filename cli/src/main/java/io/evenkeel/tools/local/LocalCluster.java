@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -121,7 +122,10 @@ public final class LocalCluster implements AutoCloseable {
     int started = startAll();
     // Unless it was drained, a node that is kept stopped keeps the cluster from green.
     boolean whole = nodes().stream().noneMatch(NodeFolder::isKeptStopped);
-    awaitHealth(whole ? "green" : "yellow", READY_LIMIT, /* mayStillFill= */ true);
+    String status = whole ? "green" : "yellow";
+    awaitRouters(
+        READY_LIMIT,
+        (readiness, router) -> readiness.awaitHealth(router, status, /* mayStillFill= */ true));
     return started;
   }
 
@@ -169,10 +173,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every running router reports this health, green or yellow, or a better one. */
   public void awaitHealth(String status, Duration limit) {
-    awaitHealth(status, limit, /* mayStillFill= */ false);
+    awaitRouters(limit, (readiness, router) -> readiness.awaitHealth(router, status, false));
   }
 
-  private void awaitHealth(String status, Duration limit, boolean mayStillFill) {
+  /** Waits for green with no server down. Green alone allows for one that others have replaced. */
+  public void awaitRecovery(Duration limit) {
+    awaitRouters(limit, Readiness::awaitRecovery);
+  }
+
+  private void awaitRouters(Duration limit, BiConsumer<Readiness, ClusterClient> wait) {
     var readiness = new Readiness(limit);
     startedServers.values().stream()
         .filter(log -> log.node().isRunning())
@@ -181,7 +190,7 @@ public final class LocalCluster implements AutoCloseable {
     for (int router = 0; router < all.urls().size(); router++) {
       if (node("router-" + router).isRunning()) {
         try (var client = new ClusterClient(all.only(all.urls().get(router)))) {
-          readiness.awaitHealth(client, status, mayStillFill);
+          wait.accept(readiness, client);
         }
       }
     }

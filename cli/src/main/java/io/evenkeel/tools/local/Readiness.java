@@ -8,6 +8,7 @@ import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -59,6 +60,29 @@ final class Readiness {
           "The cluster is running but not %s after %d s: %s"
               .formatted(status, limit.toSeconds(), problem));
     }
+  }
+
+  /** Waits for green, at a time when no server is down. */
+  void awaitRecovery(ClusterClient router) {
+    do {
+      awaitHealth(router, "green", /* mayStillFill= */ false);
+      if (downServers(router).isEmpty()) {
+        return;
+      }
+    } while (await(() -> downServers(router).isEmpty()));
+    throw new CommandException(
+        "Still down after %d s: %s".formatted(limit.toSeconds(), downServers(router)));
+  }
+
+  private static List<String> downServers(ClusterClient router) {
+    return router
+        .send(Request.get("/_evenkeel/status"))
+        .json()
+        .path("servers")
+        .valueStream()
+        .filter(server -> server.path("state").asText().equals("down"))
+        .map(server -> server.path("name").asText())
+        .toList();
   }
 
   /** A word that nothing can level keeps health yellow for good. */

@@ -33,6 +33,20 @@ class ReadinessTest {
         .hasMessageContaining("not green");
   }
 
+  @Test
+  void aGreenClusterHasNotRecoveredWhileAServerIsDown() {
+    assertThatCode(() -> awaitRecovery("gone")).doesNotThrowAnyException();
+    assertThatThrownBy(() -> awaitRecovery("down")).hasMessageContaining("server-3");
+  }
+
+  private static void awaitRecovery(String state) throws IOException {
+    String body = "{\"servers\": [{\"name\": \"server-3\", \"state\": \"%s\"}]}".formatted(state);
+    try (var router = new StubServer((_, _) -> Reply.json(200, body));
+        var client = new ClusterClient(Endpoint.of(List.of(router.url())))) {
+      new Readiness(Duration.ofMillis(50)).awaitRecovery(client);
+    }
+  }
+
   private static void awaitGreen(String otherServer, boolean mayStillFill) throws IOException {
     String body =
         """

@@ -108,7 +108,11 @@ record Event(Kind kind, LocalCluster cluster, StepPrinter report, long stepStart
   }
 
   private void awaitGreen() {
-    cluster.awaitHealth("green", PATIENCE);
+    if (kind == Kind.LOSE) {
+      cluster.awaitHealth("green", PATIENCE);
+    } else {
+      cluster.awaitRecovery(PATIENCE);
+    }
     say("green");
   }
 

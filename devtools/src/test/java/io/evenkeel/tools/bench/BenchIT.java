@@ -33,7 +33,7 @@ class BenchIT {
   @Test
   void theOracleAndTheClusterAgreeUnderWritesAndAgainInALaterRun() throws IOException {
     assertThat(bench("--load-only").load().listings()).isEqualTo(2_000);
-    for (String workloads : List.of("job", "repeated,simple")) {
+    for (String workloads : List.of("job", "unrepeated,simple", "repeated")) {
       Result result = bench(SHORT_RUN + "--writes-per-second 30 --workload " + workloads);
       assertThat(result.steps())
           .isNotEmpty()

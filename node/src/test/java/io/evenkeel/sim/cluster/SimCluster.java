@@ -117,6 +117,7 @@ final class SimCluster {
   List<String> unrest() {
     ClusterMap map = map();
     var found = new ArrayList<>(Health.of(map, shape.servers()).problems());
+    Health.retired(map).forEach(id -> found.add(map.server(id).name() + " is down"));
     for (int i = 0; i < coordinators.count(); i++) {
       if (!coordinators.works(i)) {
         found.add(coordinators.get(i).standing().toString());

@@ -131,7 +131,7 @@ public final class Stage {
   }
 
   void awaitGreen() {
-    cluster.awaitHealth("green", Observer.RECOVERY_LIMIT);
+    cluster.awaitRecovery(Observer.RECOVERY_LIMIT);
   }
 
   private List<NodeFolder> noted(List<NodeFolder> nodes) {
