@@ -13,4 +13,4 @@ Kind: lost data
 
 `253de182` let a success replace a failure. A sweep between the two would have deleted the layers of a snapshot that then succeeded.
 
-**Test.** `LogAfterOldDisksTest.aCopyWritesNoEndToTheSnapshotThatItsOriginalIsTaking`, `ArchiveTest`.
+**Test.** `LogBesideACopyTest.aCopyWritesNoEndToTheSnapshotThatItsOriginalIsTaking`, `ArchiveTest`.

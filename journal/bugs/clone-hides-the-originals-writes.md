@@ -13,4 +13,4 @@ Kind: lost data
 
 The first fix, `253de182`, guessed which rounds were the copy's and [deleted them](paused-server-deletes-shipped-rounds.md). It left a moment refused in 2 of 5 runs. That was not traced, and went with the guess.
 
-**Test.** `LogAfterOldDisksTest.aClusterThatHasRestartedWritesUnderANewLabelAsACopyWould`, `aRoundThatACopyAddsToTheBranchHidesNoWrite` and `aCopyWhoseLabelIsSetAsideShipsNoMore`. The simulator runs one cluster, so each plays one side.
+**Test.** `LogBesideACopyTest.aClusterThatHasRestartedWritesUnderANewLabelAsACopyWould`, `aRoundThatACopyAddsToTheBranchHidesNoWrite` and `aCopyWhoseLabelIsSetAsideShipsNoMore`. The simulator runs one cluster, so each plays one side.

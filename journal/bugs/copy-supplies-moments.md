@@ -13,4 +13,4 @@ Kind: wrong answer
 
 **Open.** A copy that runs only while the original is down supplies the moments of that outage. No system can tell this from a return to old disks: see the same page.
 
-**Test.** `LogAfterOldDisksTest.anOriginalThatRestartsJustAfterACopyBeganKeepsItsLog`, `aMomentAtWhichACopyShippedUnnoticedIsRefused`, `aSnapshotThatACopyHasFinishedIsRefused` and `aLastRoundOfTheOriginalIsNotMixedWithTheCopys`. Open: `aCopyThatRanOnlyWhileItsOriginalWasDownSuppliesNoMoment`.
+**Test.** `LogBesideACopyTest.anOriginalThatRestartsJustAfterACopyBeganKeepsItsLog`, `aMomentAtWhichACopyShippedUnnoticedIsRefused`, `aSnapshotThatACopyHasFinishedIsRefused` and `aLastRoundOfTheOriginalIsNotMixedWithTheCopys`. Open: `aCopyThatRanOnlyWhileItsOriginalWasDownSuppliesNoMoment`.

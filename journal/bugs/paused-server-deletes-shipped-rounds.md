@@ -11,4 +11,4 @@ Kind: lost data
 
 **Fix.** No round is deleted. A copy's have [a label of their own](../log-timelines.md#two-running-copies), which is set aside only if all but one of each group's members have run on.
 
-**Test.** `LogAfterOldDisksTest.aFrozenServerDoesNotMakeShippedRoundsPassForACopys`.
+**Test.** `LogBesideACopyTest.aFrozenServerDoesNotMakeShippedRoundsPassForACopys`.

@@ -9,6 +9,6 @@ Kind: wrong answer
 
 **Fix.** The one that knows all of its branch [sets the other's aside](../log-timelines.md#two-running-copies). That one's log stops, and its health says why.
 
-**Test.** In `LogAfterOldDisksTest`: `aCopyThatStartsBesideTheClusterDoesNotTakeItsLog` and `theCopyHasNoLogUntilTheOriginalHasStopped`. Each simulates one side.
+**Test.** In `LogBesideACopyTest`: `aCopyThatStartsBesideTheClusterDoesNotTakeItsLog` and `theCopyHasNoLogUntilTheOriginalHasStopped`. Each simulates one side.
 
 **Cost.** Each round lists `branches/`.

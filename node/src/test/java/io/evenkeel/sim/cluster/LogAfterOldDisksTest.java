@@ -1,26 +1,25 @@
 package io.evenkeel.sim.cluster;
 
 import static io.evenkeel.sim.cluster.BackupScript.play;
+import static io.evenkeel.sim.cluster.OldDisks.UNLOGGED;
+import static io.evenkeel.sim.cluster.OldDisks.copyDisks;
+import static io.evenkeel.sim.cluster.OldDisks.ids;
+import static io.evenkeel.sim.cluster.OldDisks.imagesOf;
+import static io.evenkeel.sim.cluster.OldDisks.start;
+import static io.evenkeel.sim.cluster.OldDisks.stop;
+import static io.evenkeel.sim.cluster.OldDisks.whileStopped;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.sim.SimDisk;
-import io.evenkeel.snapshot.Archive;
-import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.Log;
-import io.evenkeel.snapshot.Mark;
-import io.evenkeel.snapshot.SnapshotId;
-import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.store.MemoryDisk;
-import io.evenkeel.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,8 +30,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a log gives after its whole cluster was put back from a copy of its disks. */
 class LogAfterOldDisksTest {
-  private static final String UNLOGGED = "{'type': 'fs', 'settings': {'location': 'r'}}";
-
   /** The new run stays short of the old one's sequence numbers, reaches them, or passes them. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 6})
@@ -444,338 +441,6 @@ class LogAfterOldDisksTest {
   }
 
   @Test
-  void aCopyThatStartsBesideTheClusterDoesNotTakeItsLog() {
-    play(
-        run -> {
-          run.begin("1s");
-          long now = run.add(2);
-          Branch own = Branches.in(run.blobs()).all().getFirst();
-          Branch copys = own.next(1, own.beganMillis(), now, now);
-          copys.store(run.blobs());
-          long moment = run.add(3);
-          run.pass(3);
-
-          assertThat(Branches.in(run.blobs()))
-              .isEqualTo(new Branches(List.of(own, copys), List.of(copys)));
-          run.add(4);
-          assertThat(ids(run, moment)).containsExactly(1, 2, 3);
-          assertThat(ids(run, "latest")).containsExactly(1, 2, 3, 4);
-        });
-  }
-
-  @Test
-  void theCopyHasNoLogUntilTheOriginalHasStopped() {
-    play(
-        run -> {
-          run.begin("1s");
-          Runnable putBack = copyDisks(run);
-          long originals = run.add(2);
-          run.pass(3);
-          putBack.run();
-          run.add(3);
-          run.pass(15);
-          Branches.in(run.blobs()).all().getLast().setAside(run.blobs());
-          run.pass(15);
-
-          assertThat(run.get("/_cluster/health")).contains("yellow", "another running copy");
-          assertThat(run.restore("latest").status()).isEqualTo(409);
-          assertThat(ids(run, originals)).containsExactly(1, 2);
-          run.pass(300);
-          assertThat(ids(run, run.add(4))).containsExactly(1, 3, 4);
-        });
-  }
-
-  @Test
-  void aClusterThatHasRestartedWritesUnderANewLabelAsACopyWould() {
-    play(
-        run -> {
-          run.begin("1s");
-          Branch first = Branches.in(run.blobs()).all().getFirst();
-          run.restartRouters(_ -> {});
-          assertThat(Branches.in(run.blobs()).all()).containsExactly(first);
-          run.pass(3);
-          var log = new Log(run.blobs());
-          var earlier = new ArrayList<String>();
-          whileStopped(run, () -> earlier.addAll(log.rounds()));
-          run.pass(15);
-
-          assertThat(log.rounds().stream().filter(round -> !earlier.contains(round)))
-              .isNotEmpty()
-              .noneMatch(round -> first.labels(Log.uuidOf(round)));
-          assertThat(Branches.in(run.blobs()).all()).allMatch(each -> each.number() == 0);
-        });
-  }
-
-  @Test
-  void anEarlierLabelNeedsNoProofOnceTheLastHasALaterFile() {
-    play(
-        run -> {
-          run.begin("1s");
-          Branch first = Branches.in(run.blobs()).all().getFirst();
-          whileStopped(run, () -> {});
-          run.pass(15);
-          // Nobody who is left noted it, as with a snapshot that spanned the restart.
-          long unnoted = run.cluster.whole.time.millis();
-          new Log(run.blobs()).append(first, unnoted, new Log.Round(List.of()));
-          run.pass(3);
-          long moment = run.add(2);
-          run.restartRouters(_ -> {});
-
-          assertThat(Branches.in(run.blobs()).all()).allMatch(each -> each.number() == 0);
-          assertThat(ids(run, moment)).containsExactly(1, 2);
-        });
-  }
-
-  /** The original learns of the copy in its next round, in a restore, or on another router. */
-  @ParameterizedTest
-  @ValueSource(strings = {"round", "restore", "router"})
-  void aRoundThatACopyAddsToTheBranchHidesNoWrite(String next) {
-    play(
-        run -> {
-          run.begin("1m");
-          run.pass(60);
-          run.add(2);
-          var log = new Log(run.blobs());
-          Branch own = Branches.in(run.blobs()).all().getFirst();
-          long now = run.add(3);
-          Log.Part last = log.read(log.rounds().getLast()).parts().getFirst();
-          Branch copys = own.relabelled(0, now);
-          copys.store(run.blobs());
-          String round = log.append(copys, now, new Log.Round(List.of(afterRestart(last, now))));
-          switch (next) {
-            case "round" -> run.pass(65);
-            case "router" -> run.restartRouters(_ -> {});
-            default -> {}
-          }
-
-          assertThat(ids(run, now)).containsExactly(1, 2, 3);
-          assertThat(ids(run, "latest")).containsExactly(1, 2, 3);
-          assertThat(ids(run, run.add(4))).containsExactly(1, 2, 3, 4);
-          assertThat(Branches.in(run.blobs()))
-              .isEqualTo(new Branches(List.of(own, copys), List.of(copys)));
-          assertThat(log.rounds()).contains(round);
-        });
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anOriginalThatRestartsJustAfterACopyBeganKeepsItsLog(boolean whole) {
-    play(
-        run -> {
-          run.begin("1m");
-          run.pass(60);
-          run.add(2);
-          long moment = run.add(3);
-          run.pass(2);
-          addRoundOfACopy(run);
-          if (whole) {
-            whileStopped(run, () -> {});
-          } else {
-            run.cluster.servers.forEach(ServerProcess::kill);
-            run.cluster.servers.forEach(ServerProcess::start);
-          }
-          run.pass(70);
-
-          assertThat(ids(run, moment)).containsExactly(1, 2, 3);
-          assertThat(ids(run, "latest")).containsExactly(1, 2, 3);
-        });
-  }
-
-  @Test
-  void aMomentAtWhichACopyShippedUnnoticedIsRefused() {
-    play(
-        run -> {
-          run.begin("1s");
-          long before = run.add(2);
-          run.pass(3);
-          run.cluster.routers.forEach(RouterProcess::kill);
-          Branch copys = addRoundOfACopy(run);
-          run.pass(310);
-          long moment = run.cluster.whole.time.millis();
-          addRound(run, copys);
-          run.restartRouters(_ -> {});
-
-          assertThat(run.restore(moment).toString()).contains("status=409", "another copy");
-          assertThat(ids(run, before)).containsExactly(1, 2);
-          assertThat(ids(run, run.add(3))).containsExactly(1, 2, 3);
-        });
-  }
-
-  /** This cluster is the copy, and the original's last round came after it had looked. */
-  @Test
-  void aLastRoundOfTheOriginalIsNotMixedWithTheCopys() {
-    play(
-        run -> {
-          run.begin("1s");
-          Branch originals = Branches.in(run.blobs()).all().getFirst();
-          var log = new Log(run.blobs());
-          var last = new ArrayList<String>();
-          whileStopped(run, () -> last.add(log.rounds().getLast()));
-          run.pass(15);
-          long late = Log.millisOf(last.getFirst()) + 1000;
-          Log.Part part = log.read(last.getFirst()).parts().getFirst();
-          log.append(originals, late, new Log.Round(List.of(afterRestart(part, late))));
-
-          assertThat(run.restore(run.add(2)).toString()).contains("status=409", "another copy");
-        });
-  }
-
-  @Test
-  void aSnapshotThatACopyHasFinishedIsRefused() {
-    play(
-        run -> {
-          run.ok("PUT", SnapshotRun.REPOSITORY, UNLOGGED);
-          run.snapshot();
-          run.pass(3);
-          var archive = new Archive(run.blobs());
-          Archive.Snapshot own = archive.read(archive.ids()).getFirst();
-          var copys = new SnapshotId("both", Branches.in(run.blobs()).all().getFirst().unique());
-          archive.begin(copys, own.start());
-          long now = run.cluster.whole.time.millis();
-          archive.finish(copys, archive.store(copys, archive.manifest(own.id()), Map.of(), now));
-          run.pass(10);
-          String restore = SnapshotRun.REPOSITORY + "/%s/_restore?wait_for_completion";
-          String renamed = "{'rename_pattern': '.+', 'rename_replacement': 'copy'}";
-
-          assertThat(run.send("POST", restore.formatted("both"), renamed).toString())
-              .contains("status=409", "another copy");
-          run.ok("POST", restore.formatted("s"), renamed);
-        });
-  }
-
-  /** To the servers, a copy that began while they were all down is a history that they lost. */
-  @Test
-  @KnownBug(value = "copy-supplies-moments", failsAt = "a moment of the original's")
-  void aCopyThatRanOnlyWhileItsOriginalWasDownSuppliesNoMoment() {
-    play(
-        run -> {
-          run.begin("1m");
-          run.pass(60);
-          run.add(2);
-          var moments = new ArrayList<Long>();
-          whileStopped(
-              run,
-              () -> {
-                run.pass(5);
-                moments.add(run.cluster.whole.time.millis());
-                addRoundOfACopy(run);
-                run.pass(5);
-              });
-          run.pass(15);
-
-          if (run.restore(moments.getFirst()).status() == 200) {
-            assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt())
-                .as("a moment of the original's")
-                .isEqualTo(2);
-          }
-        });
-  }
-
-  private static Branch addRoundOfACopy(BackupScript run) {
-    Branch own = Branches.in(run.blobs()).all().getLast();
-    Branch copys = own.relabelled(0, run.cluster.whole.time.millis());
-    copys.store(run.blobs());
-    addRound(run, copys);
-    return copys;
-  }
-
-  private static void addRound(BackupScript run, Branch label) {
-    var log = new Log(run.blobs());
-    long now = run.cluster.whole.time.millis();
-    Log.Part last = log.read(log.rounds().getLast()).parts().getFirst();
-    log.append(label, now, new Log.Round(List.of(afterRestart(last, now))));
-  }
-
-  @Test
-  void aCopyWhoseLabelIsSetAsideShipsNoMore() {
-    play(
-        run -> {
-          run.begin("1s");
-          whileStopped(run, () -> {});
-          run.pass(15);
-          Branches.in(run.blobs()).all().getLast().setAside(run.blobs());
-          run.pass(3);
-          List<String> rounds = new Log(run.blobs()).rounds();
-          run.pass(20);
-
-          assertThat(run.get("/_cluster/health")).contains("yellow", "another running copy");
-          assertThat(new Log(run.blobs()).rounds()).isEqualTo(rounds);
-        });
-  }
-
-  @Test
-  void aCopyWritesNoEndToTheSnapshotThatItsOriginalIsTaking() {
-    play(
-        run -> {
-          run.begin("1s");
-          var archive = new Archive(run.blobs());
-          var _ =
-              run.sendUntil(
-                  SnapshotRun.call("PUT", SnapshotRun.REPOSITORY + "/both?wait_for_completion", ""),
-                  () -> archive.ids().size() == 2);
-          long now = run.cluster.whole.time.millis();
-          var log = new Log(run.blobs());
-          Branch own = Branches.in(run.blobs()).all().getFirst();
-          log.append(own, now + 60_000, log.read(log.rounds().getLast())); // The original's.
-          run.pass(30);
-
-          assertThat(run.get(SnapshotRun.REPOSITORY + "/both")).contains("FAILED");
-          assertThat(archive.read(archive.ids()).getLast().end()).isNull();
-        });
-  }
-
-  /** The others may restart while it is frozen, and so write under a label that it never noted. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFrozenServerDoesNotMakeShippedRoundsPassForACopys(boolean othersRestart) {
-    new BackupScript(
-            _ -> new SimCluster.Shape(3, 3, 1, 1, 3, 2),
-            run -> {
-              run.begin("10s");
-              run.pass(12);
-              ServerProcess frozen = run.cluster.servers.getFirst();
-              List<ServerProcess> others = run.cluster.servers.subList(1, 3);
-              List<MemoryDisk> images = others.stream().map(each -> each.disk.backup()).toList();
-              frozen.node.pause();
-              run.pass(12);
-              if (othersRestart) {
-                others.forEach(ServerProcess::kill);
-                others.forEach(ServerProcess::start);
-                run.restartRouters(_ -> {});
-              }
-              long moment = run.add(2);
-              assertThat(ids(run, moment)).containsExactly(1, 2);
-              List<String> rounds = new Log(run.blobs()).rounds();
-              others.forEach(ServerProcess::kill);
-              IntStream.range(0, 2).forEach(i -> others.get(i).disk = images.get(i));
-              frozen.node.resume();
-              others.forEach(ServerProcess::start);
-              run.pass(40);
-              run.ok("POST", "/_evenkeel/accept_rollback", "");
-              run.pass(40);
-
-              assertThat(new Log(run.blobs()).rounds()).containsAll(rounds);
-              assertThat(ids(run, moment)).containsExactly(1, 2);
-              assertThat(ids(run, run.add(3))).containsExactly(1, 3);
-            })
-        .run();
-  }
-
-  /** What an idle copy of the cluster ships first. */
-  private static Log.Part afterRestart(Log.Part last, long millis) {
-    return new Log.Part(
-        last.index(),
-        last.definition(),
-        last.stretches().stream()
-            .map(
-                each -> {
-                  var to = new Mark(each.to().epoch() + 2, each.to().nextSeqNo());
-                  return new Stretch(each.range(), each.to(), to, millis, 0, "", List.of());
-                })
-            .toList());
-  }
-
-  @Test
   void aQuickReturnToTheNewestDisksKeepsTheHistoryBetween() {
     play(
         run -> {
@@ -888,14 +553,6 @@ class LogAfterOldDisksTest {
     return Instant.parse(time.asText()).toEpochMilli();
   }
 
-  /** Those of the listings that a restore gives. */
-  private static List<Integer> ids(BackupScript run, Object until) {
-    var _ = run.restoredUntil(until);
-    List<String> ids = run.ok("GET", "/copy/_search", "").findValuesAsText("_id");
-    run.ok("DELETE", "/copy", "");
-    return ids.stream().map(Integer::valueOf).sorted().toList();
-  }
-
   private static void replace(BackupScript run, List<Integer> lost) {
     run.pass(15);
     lost.forEach(_ -> run.cluster.addMachine());
@@ -910,51 +567,5 @@ class LogAfterOldDisksTest {
     run.ok("DELETE", "/jobs", "");
     run.pass(3);
     putBack.run();
-  }
-
-  /** Returns what puts the copies back. */
-  private static Runnable copyDisks(BackupScript run) {
-    var images = new ArrayList<Runnable>();
-    whileStopped(run, () -> images.add(imagesOf(run)));
-    run.pass(15);
-    return () -> whileStopped(run, images.getFirst());
-  }
-
-  /** Returns what gives the stopped nodes their disks as they are now. */
-  private static Runnable imagesOf(BackupScript run) {
-    var steps = new ArrayList<Runnable>();
-    for (ServerProcess server : run.cluster.servers) {
-      MemoryDisk copy = server.disk.backup();
-      steps.add(() -> server.disk = copy.backup());
-    }
-    for (int i = 0; i < run.cluster.coordinators.count(); i++) {
-      SimDisk disk = run.cluster.coordinators.disk(i);
-      byte[] copy = disk.read();
-      steps.add(() -> disk.restore(copy));
-    }
-    return () -> steps.forEach(Runnable::run);
-  }
-
-  private static void whileStopped(BackupScript run, Runnable meanwhile) {
-    stop(run);
-    run.operator.kill();
-    meanwhile.run();
-    start(run, run.cluster.servers);
-    run.cluster.awaitRest(SeededRun.RECOVERY_LIMIT);
-  }
-
-  private static void stop(BackupScript run) {
-    SimCluster cluster = run.cluster;
-    cluster.routers.forEach(RouterProcess::kill);
-    cluster.servers.forEach(ServerProcess::kill);
-    IntStream.range(0, cluster.coordinators.count()).forEach(cluster.coordinators::kill);
-  }
-
-  private static void start(BackupScript run, List<ServerProcess> servers) {
-    SimCluster cluster = run.cluster;
-    cluster.maps.forget();
-    IntStream.range(0, cluster.coordinators.count()).forEach(cluster.coordinators::start);
-    servers.forEach(ServerProcess::start);
-    cluster.routers.forEach(RouterProcess::startIfDown);
   }
 }
