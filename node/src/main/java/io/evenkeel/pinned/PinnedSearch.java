@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServerIndexes;
+import io.evenkeel.index.Share;
 import io.evenkeel.index.View;
 import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.map.Ranges;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.query.plan.Plan;
@@ -22,6 +22,7 @@ import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.RecordStore;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +33,10 @@ import java.util.stream.Stream;
  * search. Thread-safe.
  */
 public final class PinnedSearch {
+  private interface VacancySearch {
+    List<Hit> find(Vacancies known, List<ShownSegment> untouched);
+  }
+
   private final RecordStore store;
   private final ViewKeeper keeper;
   private final PlacesRoom room;
@@ -56,25 +61,28 @@ public final class PinnedSearch {
   }
 
   /** As {@link View#search}, for a plan whose post filter is {@link Node.Pinned}. */
-  public void search(View shares, long indexId, ClusterMap asOf, Plan asked, AnswerWriter out) {
+  public void search(View shown, List<Share> shares, long indexId, ClusterMap asOf, Plan asked, AnswerWriter out) {
     var pinned = (Node.Pinned) requireNonNull(asked.postFilter());
     keeper.use(indexId, pinned.view());
     IndexInfo index = requireNonNull(asOf.index(indexId));
     Plan plan = asked.withPostFilter(pinned.filter() instanceof Node.All ? null : pinned.filter());
-    if (readiness.require(shares, Edition.searched(index), pinned.view().start())) {
-      shares.read(segments -> search(segments, index, asOf.ranges(), pinned, plan, out));
+    if (readiness.require(shown, Edition.searched(index), pinned.view().start())) {
+      var finder = new PlaceFinder(store, keeper, asOf.ranges(), index, pinned.view(), plan);
+      VacancySearch vacancies =
+          (known, untouched) -> known.of(shares, asOf, shown.progress(), untouched, finder);
+      shown.read(segments -> search(segments, finder, vacancies, pinned, out));
     } else {
-      shares.search(plan, out);
+      shown.search(plan, out);
     }
   }
 
   private void search(
       List<ShownSegment> segments,
-      IndexInfo index,
-      Ranges ranges,
+      PlaceFinder finder,
+      VacancySearch vacancies,
       Node.Pinned pinned,
-      Plan plan,
       AnswerWriter out) {
+    Plan plan = finder.plan();
     PinnedView view = pinned.view();
     var before = new Node.Before(view.start(), true);
     var untouched = new ArrayList<ShownSegment>();
@@ -84,24 +92,30 @@ public final class PinnedSearch {
       ShownSegment written = shown.without(untouched.getLast().slots());
       edited.add(narrowed(narrowed(written, plan.query()), pinned.filter()));
     }
-    if (filled(edited.stream()).isEmpty()) {
+    if (!pinned.byPosition() && filled(edited.stream()).isEmpty()) {
       Kernel.search(segments, plan, out);
       return;
     }
     room.use(
         new PlacesRoom.Key(
-            view.id(), view.seal() != null, pinned.search(), Edition.searched(index).number()),
+            view.id(), view.seal() != null, pinned.search(), Edition.searched(finder.index()).number()),
         plan,
         places -> {
           var hits = new EditedHits(edited, plan, places);
-          hits.rank(new PlaceFinder(store, keeper, ranges, index, view, plan));
+          hits.rank(finder);
+          List<Hit> vacant =
+              pinned.byPosition() ? vacancies.find(places.vacancies, untouched) : List.of();
           if (!plan.aggs().isEmpty()) {
             Stream<ShownSegment> counted =
                 IntStream.range(0, segments.size())
                     .mapToObj(i -> segments.get(i).without(hits.unmatched(i)));
             Kernel.search(filled(counted), plan.withTopN(0), out);
           }
-          merge(Kernel.search(filled(untouched.stream()), plan.withoutAggs()), hits, plan, out);
+          Partial found = Kernel.search(filled(untouched.stream()), plan.withoutAggs());
+          out.total(
+              found.total() + (pinned.byPosition() ? vacant.size() : hits.total()),
+              found.total() + vacant.size() + hits.total());
+          write(Stream.of(found.hits(), hits.hits(), vacant), plan, out);
         });
   }
 
@@ -113,11 +127,13 @@ public final class PinnedSearch {
     return segments.filter(shown -> !shown.slots().isEmpty()).toList();
   }
 
-  private static void merge(Partial untouched, EditedHits edited, Plan plan, AnswerWriter out) {
-    out.total(untouched.total() + edited.total());
-    Stream.concat(untouched.hits().stream(), edited.hits().stream())
-        .sorted(Hit.order(plan))
-        .limit(plan.topN())
-        .forEach(out::write);
+  private static void write(Stream<Collection<Hit>> parts, Plan plan, AnswerWriter out) {
+    List<Hit> first =
+        parts
+            .flatMap(Collection::stream)
+            .sorted(Hit.order(plan))
+            .limit(2L * plan.topN()) // A listing is there twice at most.
+            .toList();
+    Hit.onePerListing(first).stream().limit(plan.topN()).forEach(out::write);
   }
 }

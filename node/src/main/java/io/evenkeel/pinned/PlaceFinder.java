@@ -38,22 +38,44 @@ record PlaceFinder(
       return;
     }
     var copies = new ArrayList<PinnedReader>();
-    try (var then = new ListingsIndex(Schema.parse(index.definition()))) {
-      int read = 0;
+    var versions = new ArrayList<Listing>();
+    int read = 0;
+    try {
       for (long bytes = 0; read < listings.size() && bytes < MOST_BYTES; read++) {
         Listing version = versionInView(listings.get(read), copies);
         if (version != null) {
-          then.add(version);
+          versions.add(version);
           bytes += version.bytes();
         }
       }
-      Map<String, Place> found = new HashMap<>();
-      for (Hit hit : then.search(plan.withoutAggs().withAfter(List.of()).withTopN(read)).hits()) {
-        found.put(hit.id(), new Place(hit.score(), hit.sort()));
-      }
-      listings.subList(0, read).forEach(each -> places.put(each.key(), plan, found.get(each.id())));
     } finally {
       copies.forEach(PinnedReader::close);
+    }
+    Map<String, Hit> hits = search(versions);
+    for (Unplaced each : listings.subList(0, read)) {
+      Hit hit = hits.get(each.id());
+      places.put(each.key(), plan, hit == null ? null : new Place(hit.score(), hit.sort()));
+    }
+  }
+
+  /** The hits of those that match, by id. */
+  Map<String, Hit> search(List<Listing> versions) {
+    Map<String, Hit> hits = new HashMap<>();
+    if (!versions.isEmpty()) {
+      try (var then = new ListingsIndex(Schema.parse(index.definition()))) {
+        versions.forEach(then::add);
+        then.search(plan.withoutAggs().withAfter(List.of()).withTopN(versions.size()))
+            .hits()
+            .forEach(hit -> hits.put(hit.id(), hit));
+      }
+    }
+    return hits;
+  }
+
+  /** Throws unless the copy has every version that the span needs. */
+  void require(PinnedReader copy, Pin.Span span) {
+    if (!copy.covers(span)) {
+      throw keeper.lacking(copy.group(), view.id());
     }
   }
 
@@ -63,9 +85,8 @@ record PlaceFinder(
     long start = view.start().nextOfHash(hash);
     var span = new Pin.Span(start, view.seal() == null ? start : view.seal().nextOfHash(hash));
     PinnedReader copy = copyWith(hash, opened);
-    if (!copy.covers(span)) {
-      throw keeper.lacking(copy.group(), view.id());
-    } else if (copy.nextSeqNo(index.id()) <= listing.seqNo()) {
+    require(copy, span);
+    if (copy.nextSeqNo(index.id()) <= listing.seqNo()) {
       throw ViewErrors.unavailable(copy.group()); // It has just been replaced by an older one.
     }
     List<Kept> versions = copy.versions(span, index.id(), hash, listing.id());
@@ -94,11 +115,16 @@ record PlaceFinder(
         return copy;
       }
     }
+    opened.add(open(hash));
+    return opened.getLast();
+  }
+
+  /** Opens the copy that has a hash. */
+  PinnedReader open(long hash) {
     PinnedReader copy = PinnedReader.having(store, ranges, hash, view.id());
     if (copy == null) {
       throw ViewErrors.unavailable(ranges.groupOf(hash));
     }
-    opened.add(copy);
     return copy;
   }
 }

@@ -47,6 +47,8 @@ final class Places {
   /** The earliest cursor of the pages since {@link #sinceNanos}, or null before the first. */
   private @Nullable List<SortValue> earliest;
 
+  final Vacancies vacancies = new Vacancies();
+
   private long sinceNanos;
   private long passedRank = Long.MIN_VALUE;
   private long cursorRank;
@@ -78,7 +80,7 @@ final class Places {
   }
 
   long bytes() {
-    return bytes;
+    return bytes + vacancies.bytes();
   }
 
   /**

@@ -196,14 +196,19 @@ public record Views(
     }
   }
 
-  /** The plan for the same search in a view. */
-  public static Plan in(PinnedView view, Plan plan) {
+  /**
+   * The plan for the same search in a view.
+   *
+   * @param byPosition see {@link Node.Pinned}. One server can give a listing's vacancy and another
+   *     its hit, so it then takes twice the hits to be sure of as many positions
+   */
+  public static Plan in(PinnedView view, Plan plan, boolean byPosition) {
     byte[] order = PlanCodec.encode(plan.withoutAggs().withAfter(List.of()).withTopN(0));
-    return plan.withPostFilter(
+    return plan.withTopN(byPosition ? 2 * plan.topN() : plan.topN()).withPostFilter(
         new Node.Pinned(
             view,
             Hashes.of(order, 0, order.length),
-            Objects.requireNonNullElse(plan.postFilter(), Node.ALL)));
+            Objects.requireNonNullElse(plan.postFilter(), Node.ALL), byPosition));
   }
 
   /** Runs a search of a view, and again while its servers are catching up with the edits. */

@@ -2,6 +2,7 @@ package io.evenkeel.search;
 
 import io.evenkeel.query.Collapse;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
@@ -17,13 +18,19 @@ import java.util.Map;
 record Found(
     Partial merged, List<Hit> page, float maxScore, Map<String, List<AggPartial>> ofGroups) {
   static Found plain(SearchRequest request, Partial merged) {
-    List<Hit> hits = merged.hits();
+    boolean byPosition =
+        request.plan().postFilter() instanceof Node.Pinned pinned && pinned.byPosition();
+    List<Hit> hits = byPosition ? Hit.onePerListing(merged.hits()) : merged.hits();
     int end = Math.min(request.from() + request.size(), hits.size());
     float maxScore = request.bestScore(merged);
     for (Hit hit : hits.subList(0, end)) {
-      maxScore = Hit.better(maxScore, hit.score());
+      maxScore = hit.isVacancy() ? maxScore : Hit.better(maxScore, hit.score());
     }
-    return new Found(merged, hits.subList(Math.min(request.from(), end), end), maxScore, Map.of());
+    List<Hit> page = hits.subList(Math.min(request.from(), end), end);
+    if (byPosition) {
+      page = page.stream().filter(hit -> !hit.isVacancy()).toList();
+    }
+    return new Found(merged, page, maxScore, Map.of());
   }
 
   static Found collapsed(SearchRequest request, Collapse collapse, Partial merged) {

@@ -19,7 +19,7 @@ final class ServedShares implements ShareIndex {
   private final ServerIndexes index;
   private final PinnedSearch pinned;
 
-  private record Opened(View view, PinnedSearch pinned, long indexId, ClusterMap asOf)
+  private record Opened(View view, PinnedSearch pinned, long indexId, ClusterMap asOf, List<Share> shares)
       implements Snapshot {
     @Override
     public List<Integer> refused() {
@@ -35,7 +35,7 @@ final class ServedShares implements ShareIndex {
     public void search(Plan plan, AnswerWriter answer) {
       if (plan.postFilter() instanceof Node.Pinned) {
         try {
-          pinned.search(view, indexId, asOf, plan, answer);
+          pinned.search(view, shares, indexId, asOf, plan, answer);
         } catch (StoreException e) {
           throw new UncheckedIOException(new IOException(e)); // So that its neighbours cover.
         }
@@ -57,7 +57,7 @@ final class ServedShares implements ShareIndex {
 
   @Override
   public Snapshot open(long indexId, ClusterMap asOf, List<Share> shares) {
-    return new Opened(index.open(indexId, asOf, shares), pinned, indexId, asOf);
+    return new Opened(index.open(indexId, asOf, shares), pinned, indexId, asOf, shares);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.evenkeel.store.PinnedVersions.Kept;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,11 @@ public final class PinnedReader implements AutoCloseable {
     return pin != null && pin.covers(span);
   }
 
+  /** That of the last entry that it has applied. */
+  public long position() {
+    return state.applied().position();
+  }
+
   /** The first sequence number that it has not applied. */
   public long nextSeqNo(long indexId) {
     return state.marks().nextSeqNo(indexId);
@@ -95,7 +101,7 @@ public final class PinnedReader implements AutoCloseable {
   public List<Kept> versions(Pin.Span span, long indexId, long hash, String id) {
     cursor.seek(Keys.of(slot, Keys.PINNED, indexId, hash, span.start()));
     var versions = new ArrayList<Kept>(1);
-    for (Kept kept; (kept = next(indexId)) != null && kept.listing().hash() == hash; ) {
+    for (Kept kept; (kept = next(indexId, _ -> true)) != null && kept.listing().hash() == hash; ) {
       if (kept.listing().id().equals(id)) {
         if (kept.listing().seqNo() < span.end()) {
           versions.add(kept);
@@ -108,13 +114,17 @@ public final class PinnedReader implements AutoCloseable {
     return versions;
   }
 
-  /** Reads about that many bytes, for the versions of a range that a span needs. */
-  public Page page(Pin.Span span, long indexId, long firstHash, long lastHash, long bytes) {
+  /**
+   * Reads about that many bytes, for the versions of a range that a span needs.
+   *
+   * @param replacedAt picks versions by the write that replaced them. The others are not decoded
+   */
+  public Page page(Pin.Span span, long indexId, long firstHash, long lastHash, LongPredicate replacedAt, long bytes) {
     cursor.seek(Keys.of(slot, Keys.PINNED, indexId, firstHash));
     var versions = new ArrayList<Kept>();
     long left = bytes;
     long hash = firstHash;
-    for (Kept kept; (kept = next(indexId)) != null; hash = kept.listing().hash()) {
+    for (Kept kept; (kept = next(indexId, replacedAt)) != null; hash = kept.listing().hash()) {
       Listing listing = kept.listing();
       if (Long.compareUnsigned(listing.hash(), lastHash) > 0) {
         break;
@@ -129,13 +139,15 @@ public final class PinnedReader implements AutoCloseable {
     return new Page(versions, null);
   }
 
-  private @Nullable Kept next(long indexId) {
-    Disk.Row row = cursor.next();
-    return row != null
-            && Keys.isOfKind(row.key(), Keys.PINNED)
-            && Keys.number(row.key(), 0) == indexId
-        ? PinnedVersions.keptIn(store, row)
-        : null;
+  private @Nullable Kept next(long indexId, LongPredicate replacedAt) {
+    for (Disk.Row row; (row = cursor.next()) != null; ) {
+      if (!Keys.isOfKind(row.key(), Keys.PINNED) || Keys.number(row.key(), 0) != indexId) {
+        break;
+      } else if (replacedAt.test(PinnedVersions.replacedAt(row))) {
+        return PinnedVersions.keptIn(store, row);
+      }
+    }
+    return null;
   }
 
   @Override

@@ -129,7 +129,11 @@ public final class PinnedVersions {
   }
 
   static Kept keptIn(RecordStore store, Disk.Row row) {
-    return new Kept(store.listingIn(row.value()), Keys.number(row.key(), 2));
+    return new Kept(store.listingIn(row.value()), replacedAt(row));
+  }
+
+  static long replacedAt(Disk.Row row) {
+    return Keys.number(row.key(), 2);
   }
 
   /** The groups that have pins, or versions left over from them. */

@@ -232,9 +232,11 @@ public sealed interface Node {
    *
    * @param search a hash of all else in the plan that decides its matches and their order
    * @param filter the plan's own post filter
+   * @param byPosition whether the matches of the view that have been written since are also given,
+   *     and counted, as vacancies. A listing can then be both a hit and a vacancy
    */
   @Since(PinnedView.LEVEL)
-  record Pinned(PinnedView view, long search, Node filter) implements Node {}
+  record Pinned(PinnedView view, long search, Node filter, boolean byPosition) implements Node {}
 
   /** One of so many parts of all listings, by a hash of their ids. */
   @Since(PinnedView.LEVEL)

@@ -46,6 +46,7 @@ public final class AnswerWriter implements AutoCloseable {
 
   private Plan plan = NO_PLAN;
   private long total;
+  private long ranked;
   private int hitCount;
   private int sortValues;
 
@@ -71,6 +72,7 @@ public final class AnswerWriter implements AutoCloseable {
     earlierKeyBytes += keyBytes;
     keyBytes = 0;
     total = 0;
+    ranked = 0;
     hitCount = 0;
     sortValues = 0;
     hits.clear();
@@ -80,7 +82,13 @@ public final class AnswerWriter implements AutoCloseable {
 
   /** Sets how many listings match. It is 0 otherwise. */
   public void total(long matches) {
+    total(matches, matches);
+  }
+
+  /** The same where the hits are the best of another number, as other servers count some. */
+  public void total(long matches, long candidates) {
     total = matches;
+    ranked = candidates;
   }
 
   /** Gives the next hit's value under the plan's next sort key, as {@link SortValue#number}. */
@@ -269,7 +277,7 @@ public final class AnswerWriter implements AutoCloseable {
   }
 
   public void end() {
-    boolean more = hitCount > 0 && hitCount == plan.topN() && total > hitCount;
+    boolean more = hitCount > 0 && hitCount == plan.topN() && ranked > hitCount;
     piece.clear();
     piece.writeByte(more ? Packing.MORE : Packing.ALL);
     piece.writeUnsigned(total);

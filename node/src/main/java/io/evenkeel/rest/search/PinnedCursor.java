@@ -98,16 +98,16 @@ record PinnedCursor(
   }
 
   private SearchResult search(PinnedView view) {
-    return matches.page(state.get("sort"), weights, each -> in(view, each));
+    return matches.page(state.get("sort"), weights, each -> in(view, each, false));
   }
 
   /**
    * Its preliminary searches leave out newer listings too, or they would find keys that it lacks.
    */
-  static SearchRequest in(PinnedView view, SearchRequest search) {
+  static SearchRequest in(PinnedView view, SearchRequest search, boolean byPosition) {
     Extras extras = search.extras();
     return search
-        .withPlan(Views.in(view, search.plan()))
+        .withPlan(Views.in(view, search.plan(), byPosition))
         .withExtras(extras == null ? null : extras.within(new Node.Before(view.start(), false)));
   }
 

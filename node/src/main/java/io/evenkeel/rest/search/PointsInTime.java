@@ -72,12 +72,13 @@ public record PointsInTime(Searcher searcher) {
     }
     long keepMillis = Scrolls.keepAlive(params, KEEP_ALIVE).toMillis();
     refuseSomeServers(params);
+    // This comes first, since a router that has just started has no map, and so no level.
+    List<OpenIndex> selected = searcher.indexes().selectLatest(IndexExpression.of(params));
     if (searcher.coordination().map().featureLevel() < PinnedView.LEVEL) {
       throw ApiException.badRequest(
           "a point in time needs feature level %d. Finish the upgrade of every node first"
               .formatted(PinnedView.LEVEL));
     }
-    List<OpenIndex> selected = searcher.indexes().selectLatest(IndexExpression.of(params));
     if (selected.size() != 1) {
       throw ApiException.badRequest(
           "a point in time is of exactly one index, and not of " + OpenIndex.names(selected));
@@ -153,10 +154,14 @@ public record PointsInTime(Searcher searcher) {
         Math.clamp(
             place.path("keep").asLong(), asked.toMillis(), Views.LONGEST_KEEP_ALIVE.toMillis());
     PinnedView view = PinnedCursor.read(place, scrolls().ids(), TURN, keepMillis);
+    // A first page without `from` is full, since a cursor's client may stop at a short one.
+    boolean byPosition =
+        (body.hasNonNull("from") || parameters.containsKey("from"))
+            && search.plan().after().isEmpty();
     SearchResult page =
         views()
             .search(
-                () -> matches.page(null, weights, each -> PinnedCursor.in(view, each)),
+                () -> matches.page(null, weights, each -> PinnedCursor.in(view, each, byPosition)),
                 request.permit());
     scrolls().requireSameOrder(id, search);
     var answer = new SearchResponse(index.name(), page);

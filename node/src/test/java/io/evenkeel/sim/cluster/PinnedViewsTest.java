@@ -60,20 +60,47 @@ class PinnedViewsTest {
         () -> {
           JsonNode first = begin("1h");
           edit();
-          List<ServerInfo> founders = run.cluster.map().servers();
-          IntStream.range(0, 3).forEach(_ -> run.cluster.addServer());
-          run.operator.order(new Command.WantGroups(2 * GROUPS), _ -> {});
-          await(() -> run.cluster.map().groups().size() >= 2 * GROUPS);
-          founders.forEach(each -> run.operator.drain(run.cluster.at(each), each.id()));
-          await(
-              () ->
-                  founders.stream()
-                      .allMatch(each -> run.cluster.map().groupsOf(each.id()).isEmpty()));
-          founders.forEach(each -> run.cluster.at(each).kill());
+          splitAndReplaceEveryServer();
           edit();
 
           assertThat(readOn(first)).isEqualTo(ALL);
         });
+  }
+
+  /** The listings are large, so that a server reads their old versions over several requests. */
+  @Test
+  void deletedListingsKeepTheirPositionsOnceTheirOwnersHaveGone() {
+    play(
+        () -> {
+          padding = " ".repeat(100_000);
+          edit();
+          JsonNode pit = run.ok("POST", "/ads/_search/point_in_time?keep_alive=1h", "");
+          padding = "";
+          edit();
+          splitAndReplaceEveryServer();
+          IntStream.range(0, 25).forEach(id -> run.ok("DELETE", "/ads/_doc/" + id, ""));
+          run.pass(5);
+
+          for (int from = 0; from < LISTINGS; from += 10) {
+            JsonNode page =
+                run.ok(
+                    "POST",
+                    "/_search?sort=pay:desc&from=" + from,
+                    "{'pit': {'id': %s}}".formatted(pit.get("pit_id")));
+            assertThat(page.findValues("_id").stream().map(JsonNode::asInt))
+                .isEqualTo(ALL.subList(from, from + 10).stream().filter(id -> id >= 25).toList());
+          }
+        });
+  }
+
+  private void splitAndReplaceEveryServer() {
+    List<ServerInfo> founders = run.cluster.map().servers();
+    IntStream.range(0, 3).forEach(_ -> run.cluster.addServer());
+    run.operator.order(new Command.WantGroups(2 * GROUPS), _ -> {});
+    await(() -> run.cluster.map().groups().size() >= 2 * GROUPS);
+    founders.forEach(each -> run.operator.drain(run.cluster.at(each), each.id()));
+    await(() -> founders.stream().allMatch(each -> run.cluster.map().groupsOf(each.id()).isEmpty()));
+    founders.forEach(each -> run.cluster.at(each).kill());
   }
 
   @Test

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -60,7 +60,6 @@ class PointsInTimeTest {
   }
 
   @Test
-  @KnownBug(value = "point-in-time-by-from-skips", failsAt = "the two pages")
   void aDeleteOnAnEarlierPageHidesNoListingFromPagesByFrom() {
     play(
         () -> {
@@ -71,6 +70,41 @@ class PointsInTimeTest {
           seen.addAll(ids(page(pit, search + LISTINGS / 2)));
 
           assertThat(seen).as("the two pages").hasSize(LISTINGS).doesNotHaveDuplicates();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", 'sort': [{'n': 'desc'}]", ", 'post_filter': {'range': {'n': {'gt': 5}}}"})
+  void eachListingKeepsItsPositionAsOthersLeaveAndComeBack(String order) {
+    play(
+        () -> {
+          String pit = open();
+          String search = "'query': {'match': {'title': 'nurse'}}" + order;
+          List<String> atStart = ids(page(pit, search + ", 'size': 99"));
+          var gone = new HashSet<String>();
+          for (int round = 0; round < 4; round++) {
+            for (int i = 0; i < 15; i++) {
+              String id = atStart.get(random.nextInt(atStart.size()));
+              if (gone.remove(id)) {
+                ok("PUT /jobs/_doc/%s {'n': 77, 'title': 'day nurse'}".formatted(id));
+              } else if (gone.add(id) && random.nextBoolean()) {
+                ok("DELETE /jobs/_doc/" + id);
+              } else {
+                ok("PUT /jobs/_doc/%s {'n': 77, 'title': 'cook'}".formatted(id));
+              }
+            }
+            put("new" + round);
+            ok("POST /jobs/_refresh");
+            for (int from = 0; from < atStart.size(); from += 7) {
+              JsonNode page = page(pit, search + ", 'size': 7, 'from': " + from);
+              var expected = new ArrayList<>(atStart.subList(from, Math.min(from + 7, atStart.size())));
+              expected.removeAll(gone);
+
+              assertThat(ids(page)).isEqualTo(expected);
+              assertThat(page.at("/hits/total/value").asInt()).isEqualTo(atStart.size());
+            }
+            assertThat(ids(page(pit, search + ", 'size': 7"))).as("without from").hasSize(7);
+          }
         });
   }
 

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Scrolls under edits and faults. One client writes one bulk at a time, with external versions. It
+ * Scrolls, or points in time that are paged by {@code from}, under edits and faults. One client writes one bulk at a time, with external versions. It
  * notes each listing's history, so what a scroll may and must show is known.
  */
 final class ScrollRun extends SeededRun {
@@ -22,6 +22,8 @@ final class ScrollRun extends SeededRun {
   private static final String DEFINITION =
       "{'mappings': {'properties': {'pay': {'type': 'long'}, 'open': {'type': 'boolean'}}}}";
 
+  private static final String SEARCH = "'query': {'term': {'open': true}}, 'sort': [{'pay': 'desc'}]";
+
   /** A deleted listing is not open. */
   private record Version(boolean open, int pay) {}
 
@@ -31,11 +33,21 @@ final class ScrollRun extends SeededRun {
   private final List<List<Version>> sent = new ArrayList<>();
 
   private final int[] acknowledged = new int[IDS];
+  private final boolean byFrom;
   private boolean writing;
   private int scrolling;
 
   ScrollRun(long seed, Consumer<String> trace) {
+    this(seed, trace, false);
+  }
+
+  static ScrollRun ofPointsInTime(long seed, Consumer<String> trace) {
+    return new ScrollRun(seed, trace, true);
+  }
+
+  private ScrollRun(long seed, Consumer<String> trace, boolean byFrom) {
     super(seed, trace, WholeNodes::new);
+    this.byFrom = byFrom;
     HashOrder.follow(world);
     IntStream.range(0, IDS).forEach(_ -> sent.add(new ArrayList<>(List.of(new Version(false, 0)))));
   }
@@ -103,7 +115,12 @@ final class ScrollRun extends SeededRun {
   private void beginScroll() {
     if (scrolling < 6) {
       scrolling++;
-      new Scroll().begin();
+      var scroll = new Scroll();
+      if (byFrom) {
+        scroll.open();
+      } else {
+        scroll.begin();
+      }
     }
   }
 
@@ -117,11 +134,43 @@ final class ScrollRun extends SeededRun {
     private int lastPay = Integer.MAX_VALUE;
     private int total;
 
+    void open() {
+      untilAnswered(
+          "/jobs/_search/point_in_time?keep_alive=1m",
+          "",
+          opened -> {
+            newestAtStart = IntStream.range(0, IDS).map(ScrollRun.this::newest).toArray();
+            readFrom(opened.get("pit_id"), 0);
+          });
+    }
+
+    private void readFrom(JsonNode pit, int from) {
+      oldestNow = acknowledged.clone();
+      untilAnswered(
+          "/_search?version=true",
+          "{'pit': {'id': %s}, 'from': %d, 'size': %d, %s}".formatted(pit, from, size, SEARCH),
+          page -> {
+            int counted = page.at("/hits/total/value").asInt();
+            Violation.unless(from == 0 || counted == total, () -> total + " became " + counted);
+            total = counted;
+            page.at("/hits/hits").forEach(this::check);
+            if (from + size < total) {
+              pause(() -> readFrom(pit, from + size));
+            } else {
+              finish();
+            }
+          });
+    }
+
+    private void pause(Runnable then) {
+      world.after(
+          Duration.ofMillis((long) (random.nextExponential() * (loading ? pauseMillis : 1))), then);
+    }
+
     void begin() {
       untilAnswered(
           "/jobs/_search?scroll=1m&version=true",
-          "{'size': %d, 'query': {'term': {'open': true}}, 'sort': [{'pay': 'desc'}]}"
-              .formatted(size),
+          "{'size': %d, %s}".formatted(size, SEARCH),
           page -> {
             newestAtStart = IntStream.range(0, IDS).map(ScrollRun.this::newest).toArray();
             total = page.at("/hits/total/value").asInt();
@@ -136,8 +185,7 @@ final class ScrollRun extends SeededRun {
         finish();
         return;
       }
-      world.after(
-          Duration.ofMillis((long) (random.nextExponential() * (loading ? pauseMillis : 1))),
+      pause(
           () -> {
             oldestNow = acknowledged.clone();
             untilAnswered(

@@ -22,7 +22,9 @@ public final class Seeds {
           "restarts",
           RestartRun::new,
           "scrolls",
-          ScrollRun::new);
+          ScrollRun::new,
+          "points-in-time",
+          ScrollRun::ofPointsInTime);
 
   final Tally tally = new Tally();
   final Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
