@@ -184,7 +184,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
-| [A point in time that is paged by from skips a listing after a delete](point-in-time-by-from-skips.md) | Open |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
 | [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
@@ -281,6 +280,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router that was paused through a restore of the map kept a map of its own for good](paused-router-forks-its-map.md) | Fixed |
 | [A paused router counted by an old filter, and refused a valid sort](paused-router-uses-old-definition.md) | Fixed |
 | [Under `jobs`, some plurals did not find their singulars](plurals-miss-under-jobs.md) | Fixed |
+| [A point in time that was paged by from skipped a listing after a delete](point-in-time-by-from-skips.md) | Fixed |
 | [`load` let a postcode be read as a geohash](postcode-is-read-as-a-geohash.md) | Fixed |
 | [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
@@ -570,6 +570,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Health was green with a named word at 1.63x](named-word-on-green.md) | Fixed |
 | [A nested facet or sort was refused if one of several indexes lacked the path](nested-facet-over-an-index-without-it.md) | Fixed |
 | [A new `log_interval` lost moments](new-interval-loses-moments.md) | Fixed |
+| [A router that had just started refused to open a point in time](new-router-refuses-a-point-in-time.md) | Fixed |
 | [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
 | [One bulk item made 63 indexes of one name](one-write-makes-64-indexes.md) | Fixed |
 | [Deletes during an outage left a word at 1.84x on green](outage-leaves-words-above-limit.md) | Fixed |

@@ -203,7 +203,9 @@ final class Backfill {
         return new Versions(null, true);
       }
       return new Versions(
-          copy.page(ask.span(), ask.indexId(), ask.firstHash(), ask.lastHash(), _ -> true, PAGE_BYTES), true);
+          copy.page(
+              ask.span(), ask.indexId(), ask.firstHash(), ask.lastHash(), _ -> true, PAGE_BYTES),
+          true);
     }
   }
 }

@@ -61,7 +61,8 @@ public final class PinnedSearch {
   }
 
   /** As {@link View#search}, for a plan whose post filter is {@link Node.Pinned}. */
-  public void search(View shown, List<Share> shares, long indexId, ClusterMap asOf, Plan asked, AnswerWriter out) {
+  public void search(
+      View shown, List<Share> shares, long indexId, ClusterMap asOf, Plan asked, AnswerWriter out) {
     var pinned = (Node.Pinned) requireNonNull(asked.postFilter());
     keeper.use(indexId, pinned.view());
     IndexInfo index = requireNonNull(asOf.index(indexId));
@@ -98,7 +99,10 @@ public final class PinnedSearch {
     }
     room.use(
         new PlacesRoom.Key(
-            view.id(), view.seal() != null, pinned.search(), Edition.searched(finder.index()).number()),
+            view.id(),
+            view.seal() != null,
+            pinned.search(),
+            Edition.searched(finder.index()).number()),
         plan,
         places -> {
           var hits = new EditedHits(edited, plan, places);

@@ -101,7 +101,8 @@ final class Vacancies {
       long hash = asOf.ranges().firstHash(id);
       for (boolean more = true; more; ) {
         try (PinnedReader copy = finder.open(hash)) {
-          var range = new Range(hash, lastOf(hash, asOf.ranges(), finder.view().start().ranges(), copy));
+          var range =
+              new Range(hash, lastOf(hash, asOf.ranges(), finder.view().start().ranges(), copy));
           long shown = shownOf(copy, id, progress);
           for (Match match : read(range, copy, finder)) {
             int owner = ownerOf(match, group);

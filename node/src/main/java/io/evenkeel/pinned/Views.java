@@ -204,11 +204,13 @@ public record Views(
    */
   public static Plan in(PinnedView view, Plan plan, boolean byPosition) {
     byte[] order = PlanCodec.encode(plan.withoutAggs().withAfter(List.of()).withTopN(0));
-    return plan.withTopN(byPosition ? 2 * plan.topN() : plan.topN()).withPostFilter(
-        new Node.Pinned(
-            view,
-            Hashes.of(order, 0, order.length),
-            Objects.requireNonNullElse(plan.postFilter(), Node.ALL), byPosition));
+    return plan.withTopN(byPosition ? 2 * plan.topN() : plan.topN())
+        .withPostFilter(
+            new Node.Pinned(
+                view,
+                Hashes.of(order, 0, order.length),
+                Objects.requireNonNullElse(plan.postFilter(), Node.ALL),
+                byPosition));
   }
 
   /** Runs a search of a view, and again while its servers are catching up with the edits. */

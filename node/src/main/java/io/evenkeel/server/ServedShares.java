@@ -19,7 +19,8 @@ final class ServedShares implements ShareIndex {
   private final ServerIndexes index;
   private final PinnedSearch pinned;
 
-  private record Opened(View view, PinnedSearch pinned, long indexId, ClusterMap asOf, List<Share> shares)
+  private record Opened(
+      View view, PinnedSearch pinned, long indexId, ClusterMap asOf, List<Share> shares)
       implements Snapshot {
     @Override
     public List<Integer> refused() {

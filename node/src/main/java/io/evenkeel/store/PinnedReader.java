@@ -119,7 +119,13 @@ public final class PinnedReader implements AutoCloseable {
    *
    * @param replacedAt picks versions by the write that replaced them. The others are not decoded
    */
-  public Page page(Pin.Span span, long indexId, long firstHash, long lastHash, LongPredicate replacedAt, long bytes) {
+  public Page page(
+      Pin.Span span,
+      long indexId,
+      long firstHash,
+      long lastHash,
+      LongPredicate replacedAt,
+      long bytes) {
     cursor.seek(Keys.of(slot, Keys.PINNED, indexId, firstHash));
     var versions = new ArrayList<Kept>();
     long left = bytes;

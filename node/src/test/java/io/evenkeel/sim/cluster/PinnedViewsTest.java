@@ -99,7 +99,8 @@ class PinnedViewsTest {
     run.operator.order(new Command.WantGroups(2 * GROUPS), _ -> {});
     await(() -> run.cluster.map().groups().size() >= 2 * GROUPS);
     founders.forEach(each -> run.operator.drain(run.cluster.at(each), each.id()));
-    await(() -> founders.stream().allMatch(each -> run.cluster.map().groupsOf(each.id()).isEmpty()));
+    await(
+        () -> founders.stream().allMatch(each -> run.cluster.map().groupsOf(each.id()).isEmpty()));
     founders.forEach(each -> run.cluster.at(each).kill());
   }
 

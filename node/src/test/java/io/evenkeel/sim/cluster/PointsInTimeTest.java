@@ -74,7 +74,8 @@ class PointsInTimeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", ", 'sort': [{'n': 'desc'}]", ", 'post_filter': {'range': {'n': {'gt': 5}}}"})
+  @ValueSource(
+      strings = {"", ", 'sort': [{'n': 'desc'}]", ", 'post_filter': {'range': {'n': {'gt': 5}}}"})
   void eachListingKeepsItsPositionAsOthersLeaveAndComeBack(String order) {
     play(
         () -> {
@@ -97,7 +98,8 @@ class PointsInTimeTest {
             ok("POST /jobs/_refresh");
             for (int from = 0; from < atStart.size(); from += 7) {
               JsonNode page = page(pit, search + ", 'size': 7, 'from': " + from);
-              var expected = new ArrayList<>(atStart.subList(from, Math.min(from + 7, atStart.size())));
+              var expected =
+                  new ArrayList<>(atStart.subList(from, Math.min(from + 7, atStart.size())));
               expected.removeAll(gone);
 
               assertThat(ids(page)).isEqualTo(expected);

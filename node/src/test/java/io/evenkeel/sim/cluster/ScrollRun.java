@@ -11,8 +11,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Scrolls, or points in time that are paged by {@code from}, under edits and faults. One client writes one bulk at a time, with external versions. It
- * notes each listing's history, so what a scroll may and must show is known.
+ * Scrolls, or points in time that are paged by {@code from}, under edits and faults. One client
+ * writes one bulk at a time, with external versions. It notes each listing's history, so what a
+ * scroll may and must show is known.
  */
 final class ScrollRun extends SeededRun {
   static final String FINISHED = "scrolls finished";
@@ -22,7 +23,8 @@ final class ScrollRun extends SeededRun {
   private static final String DEFINITION =
       "{'mappings': {'properties': {'pay': {'type': 'long'}, 'open': {'type': 'boolean'}}}}";
 
-  private static final String SEARCH = "'query': {'term': {'open': true}}, 'sort': [{'pay': 'desc'}]";
+  private static final String SEARCH =
+      "'query': {'term': {'open': true}}, 'sort': [{'pay': 'desc'}]";
 
   /** A deleted listing is not open. */
   private record Version(boolean open, int pay) {}

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Replay a failing seed with {@link Seeds} and {@code -Dsim.whole=scrolls}, or {@code =points-in-time}. */
+/**
+ * Replay a failing seed with {@link Seeds} and {@code -Dsim.whole=scrolls}, or {@code
+ * =points-in-time}.
+ */
 class ScrollSimulationTest {
   private static final int SEEDS = Integer.getInteger("sim.seeds", 10);
 
