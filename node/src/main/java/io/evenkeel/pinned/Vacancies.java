@@ -108,7 +108,8 @@ final class Vacancies {
             int owner = ownerOf(match, group);
             if (!wanted.contains(new Share(id, owner))) {
               continue;
-            } else if (match.replacedBy <= shown) {
+            }
+            if (match.replacedBy <= shown) {
               vacant.add(match.hit.vacated(owner));
             } else {
               recent.put(match.hit.id(), match.hit.vacated(owner));
