@@ -27,6 +27,9 @@ final class Ask {
   /** A server is pinged once a request has been out for this many frames. */
   private static final int QUIET_FRAMES = 3;
 
+  /** No request is expected to take more than so many times the frame's median one. */
+  private static final int MOST_MEDIANS = 2;
+
   /** A larger one is not covered for a full queue, as the covers' copies would fill the others. */
   private static final int LARGE_FRAME_BYTES = 1 << 20;
 
@@ -40,6 +43,7 @@ final class Ask {
   private @Nullable Attempt second;
   private long number;
   private double work;
+  private long expectedNanos;
   private boolean overdue;
   private boolean answered;
 
@@ -60,8 +64,9 @@ final class Ask {
 
   void send() {
     peers.loop.requireInLoop();
-    work = gather.frame.searches() * Forecast.workOf(server, shares);
-    number = peers.get(server).sent(work, peers.loop.nowNanos());
+    work = gather.frame.searches() * Schedule.workOf(server, shares);
+    number = peers.get(server).sent(work, peers.frames, peers.loop.nowNanos());
+    expectedNanos = peers.travelNanos + (long) (work * 1e9 / peers.capacityOf(server));
     boolean regular = gather.isStarting() && shares.stream().anyMatch(it -> it.owner() == server);
     exchange.send(
         gather.frame,
@@ -85,7 +90,7 @@ final class Ask {
   void check() {
     peers.loop.requireInLoop();
     if (!settled && open) {
-      Decision decision = exchange.judge(Kind.SEARCH);
+      Decision decision = exchange.judge(Kind.SEARCH, usualNanos());
       if (decision != Decision.WAIT
           || exchange.ageNanos() >= QUIET_FRAMES * gather.frame.tick().periodNanos()) {
         peers.detector.watch(address);
@@ -107,6 +112,12 @@ final class Ask {
     if (second != null && matters()) {
       second.check();
     }
+  }
+
+  /** A server that was knowingly given more than the others, for its speed, may take longer. */
+  private long usualNanos() {
+    long median = gather.medianNanos();
+    return median < 0 ? median : Math.clamp(expectedNanos, median, MOST_MEDIANS * median);
   }
 
   private void noteOverdue() {

@@ -140,7 +140,7 @@ final class Attempt {
     }
     Map<Detour, List<Share>> byDetour = new LinkedHashMap<>();
     Map<Integer, CoverChoice> choices = new HashMap<>();
-    var forecast = new Forecast(gather, gather.isStarting());
+    Schedule schedule = new Forecast(gather, gather.isStarting() && !displaced.isEmpty()).schedule;
     for (Share share : displaced) {
       CoverChoice covers =
           choices.computeIfAbsent(
@@ -148,7 +148,7 @@ final class Attempt {
               owner ->
                   new CoverChoice(
                       map, displaced.stream().filter(it -> it.owner() == owner).toList()));
-      int server = choose(share, map, quickest(share, forecast, covers));
+      int server = choose(share, map, quickest(share, schedule, covers));
       if (server == NOBODY) {
         Detour detour = detourFor(share, map);
         if (detour == null) {
@@ -161,7 +161,7 @@ final class Attempt {
       byServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(share);
       if (server != share.owner()) {
         peers.get(share.owner()).covered += covers.isEmpty() ? 1 : 0;
-        var _ = forecast.cover(server, covers);
+        schedule.cover(server, covers);
       }
     }
     byServer.forEach((server, some) -> ask(server, peers.address(server), some));
@@ -219,9 +219,9 @@ final class Attempt {
   }
 
   /** The owner first. A {@link Hold} needs the same choice every time. */
-  private Comparator<Integer> quickest(Share share, Forecast forecast, CoverChoice covers) {
+  private Comparator<Integer> quickest(Share share, Schedule schedule, CoverChoice covers) {
     Comparator<Integer> ownerFirst = comparing(server -> server != share.owner());
-    return gather.hold.isNone() ? ownerFirst.thenComparing(forecast.soonest(covers)) : ownerFirst;
+    return gather.hold.isNone() ? ownerFirst.thenComparing(schedule.soonest(covers)) : ownerFirst;
   }
 
   private boolean isAvoided(int server) {

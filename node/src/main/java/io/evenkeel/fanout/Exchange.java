@@ -142,7 +142,7 @@ final class Exchange {
         && ageNanos() - peers.usualNanos >= peers.timing.hedging().stuckNanos();
   }
 
-  Decision judge(Kind kind) {
+  Decision judge(Kind kind, long usualNanos) {
     peers.loop.requireInLoop();
     int hops = (1 + (kind == Kind.RELAY ? gather.cut.tiers() : 0)) * gather.stride();
     if (ageNanos() < peers.timing.hedging().eager().graceNanos()) {
@@ -154,7 +154,7 @@ final class Exchange {
             hops,
             ageNanos(),
             quietNanos(),
-            gather.medianNanos(),
+            usualNanos,
             gather.isInNoQueue(),
             isStuck(),
             peers.areSaturated());

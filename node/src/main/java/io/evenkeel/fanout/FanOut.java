@@ -49,6 +49,7 @@ public final class FanOut {
   private final Role role;
   private final Pace pace;
   private final FanOutLog log;
+  private final Outlooks outlooks;
   private final JobQueue backlog = new JobQueue();
   private final List<Gather> out = new ArrayList<>();
   private volatile int lastOwners = 1;
@@ -72,6 +73,7 @@ public final class FanOut {
     this.cuts = cuts;
     this.role = role;
     log = new FanOutLog(role.name().toLowerCase(Locale.ROOT), peers);
+    outlooks = new Outlooks(peers);
     loop = peers.loop;
     pace = new Pace(lane, peers.timing, loop.nowNanos());
   }
@@ -204,6 +206,11 @@ public final class FanOut {
     return peers.lag.nanos();
   }
 
+  /** That of a relay, for its askers. */
+  Rota.@Nullable Outlook outlook() {
+    return outlooks.newest();
+  }
+
   /** What it tells its askers. */
   Load load() {
     return peers.credit.load().withStride(peers.stride());
@@ -320,19 +327,19 @@ public final class FanOut {
     boolean drill = batch.searches > 0 && pace.isDrill(tick);
     Pace.Flight flight =
         pace.sent(loop.nowNanos(), tick, Math.max(batch.size(), batch.searches), batch.waitNanos());
+    List<Cover> covers =
+        cut.tiers() == 1 ? peers.rota.covers(batch.asOf, cut, tick) : batch.kind.covers();
     var gather =
         new Gather(
-            peers,
-            lane,
-            batch,
-            cut.with(batch.kind.scope(), batch.kind.covers()),
-            flight,
-            this::sendSoon);
+            peers, lane, batch, cut.with(batch.kind.scope(), covers), flight, this::sendSoon);
     if (out.isEmpty()) {
       peers.watched.checkAfter(peers.checkNanos(), this::check);
     }
     out.add(gather);
     gather.start(drill);
+    if (role == Role.RELAY) {
+      outlooks.sent(cut, tick, loop.nowNanos() - batch.arrivedNanos());
+    }
   }
 
   /**

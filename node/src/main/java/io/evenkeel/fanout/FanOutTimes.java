@@ -32,6 +32,8 @@ public final class FanOutTimes {
     FRAMES,
     SEARCHES,
     REQUESTS,
+    /** Owners that sat a frame out by the {@link Rota}. */
+    RESTED,
     /** Owners that this node left out of a frame, by its {@link Forecast}. */
     RELIEVED,
     OVERDUE,

@@ -136,6 +136,11 @@ final class Gather {
     peers.times.took(Stage.WAIT, leftAtNanos - batch.arrivedNanos());
     peers.times.count(Event.FRAMES, 1);
     peers.times.count(Event.SEARCHES, batch.searches);
+    peers.frames++;
+    for (int owner : cut.resting()) {
+      peers.get(owner).covered++;
+      peers.times.count(Event.RESTED, 1);
+    }
     root.await(ranges.size());
     ranges.forEach(RangeAsk::start);
     firstRequests = ranges.size() + root.start(cut.shares());

@@ -12,8 +12,11 @@ final class Peer {
   /** What it said of itself is forgotten after this, as is a request that may be lost. */
   private static final long REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A server with no work gets a frame this often, which shows when it has recovered. */
-  private static final long TRIAL_NANOS = Duration.ofMillis(300).toNanos();
+  /** However slow a server is, it gets one frame in this many if it has time for it. */
+  static final int FRAMES_PER_TURN = 10;
+
+  /** Before such a frame it rests for this part of the time that it took over the last. */
+  private static final double REST = 1 / 3.0;
 
   /** How long news of a server's queue lasts. */
   private static final double FADING_NANOS = Duration.ofMillis(100).toNanos();
@@ -27,17 +30,17 @@ final class Peer {
   double usualNanos;
 
   private final Deque<Request> unanswered = new ArrayDeque<>();
-  private long askedAtNanos;
+  private long askedInFrame;
   private Load load = Load.UNKNOWN;
   private long loadAtNanos;
   private long heldNanos;
   private double lastPerSecond;
 
   /** Returns the request's number. */
-  long sent(double work, long nowNanos) {
+  long sent(double work, long frame, long nowNanos) {
     forgetLost(nowNanos);
     unanswered.add(new Request(++asked, nowNanos, work));
-    askedAtNanos = nowNanos;
+    askedInFrame = frame;
     return asked;
   }
 
@@ -55,18 +58,24 @@ final class Peer {
     }
   }
 
-  /** The oldest request's age tells of other askers' work, and of a slowdown that is too new. */
+  /**
+   * What is left of its requests. If the oldest is later than its own work explains, that tells of
+   * other askers' work, or of a slowdown that is too new for its capacity to show.
+   */
   double queuedNanos(long nowNanos, double capacity, long travelNanos) {
     forgetLost(nowNanos);
+    if (isIdle()) {
+      return 0;
+    }
     double work = 0;
     for (Request request : unanswered) {
       work += request.work;
     }
-    return unanswered.isEmpty()
-        ? 0
-        : Math.max(
-            work * 1e9 / capacity,
-            (double) (nowNanos - unanswered.element().sentAtNanos - travelNanos));
+    double oldestNanos = unanswered.element().work * 1e9 / capacity;
+    long ageNanos = nowNanos - unanswered.element().sentAtNanos - travelNanos;
+    double doneNanos =
+        Math.clamp((double) Math.min(ageNanos, nowNanos - loadAtNanos), 0, oldestNanos);
+    return Math.max(work * 1e9 / capacity - doneNanos, ageNanos - oldestNanos);
   }
 
   /** For how long it held the last request that it answered, and less as that news ages. */
@@ -74,8 +83,14 @@ final class Peer {
     return heldNanos == 0 ? 0 : heldNanos * StrictMath.exp((loadAtNanos - nowNanos) / FADING_NANOS);
   }
 
-  boolean isDueForTrial(long nowNanos) {
-    return unanswered.isEmpty() && nowNanos - askedAtNanos > TRIAL_NANOS;
+  boolean isIdle() {
+    return unanswered.isEmpty();
+  }
+
+  /** Whether it gets that frame, whatever the forecast. That also shows when it has recovered. */
+  boolean isDue(long frame, long nowNanos) {
+    boolean turn = frame + 1 - askedInFrame >= FRAMES_PER_TURN;
+    return isIdle() && nowNanos - loadAtNanos >= (turn ? REST : FRAMES_PER_TURN) * heldNanos;
   }
 
   void answered(long tookNanos) {

@@ -28,6 +28,9 @@ final class Peers {
   /** About how many times its own work an owner costs, if others answer for it. */
   private static final int COVERS_COST = 2;
 
+  /** A server is slow for certain if it has less than this part of the median's capacity. */
+  private static final double SLOW = 0.7;
+
   /** What is kept about a server or a relay. */
   static final class Link {
     long heardAtNanos;
@@ -71,6 +74,10 @@ final class Peers {
   /** {@link Load#capacity} of the median peer. */
   double medianCapacity = Load.UNKNOWN.capacity();
 
+  /** How many have left. */
+  long frames;
+
+  final Rota rota = new Rota();
   final FanOutTimes times = new FanOutTimes();
 
   private final Map<Address, Link> links = new LinkedHashMap<>();
@@ -139,7 +146,8 @@ final class Peers {
       credit.heard(Load.ofBottleneck(loads, fromRelays).among(mostOtherRouters));
       medianCapacity =
           loads.isEmpty() ? Load.UNKNOWN.capacity() : Load.median(loads, Load::capacity);
-      budget.setSlack(credit.load().slack());
+      // Where live servers keep missing pings, idle time is not theirs to use.
+      budget.setSlack(credit.load().slack() / detector.doubt());
       if (lane == Lane.CHEAP) {
         calls.readHedges().setSlack(budget.slack());
       }
@@ -197,6 +205,14 @@ final class Peers {
 
   Peer get(int server) {
     return byServer.computeIfAbsent(server, _ -> new Peer());
+  }
+
+  double capacityOf(int server) {
+    return get(server).capacity(loop.nowNanos(), medianCapacity);
+  }
+
+  boolean isSlow(int server) {
+    return capacityOf(server) < SLOW * medianCapacity;
   }
 
   ClusterMap map() {

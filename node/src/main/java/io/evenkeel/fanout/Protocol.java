@@ -35,7 +35,7 @@ final class Protocol {
 
     /** What each of its searches costs that server, against one of its own shares alone. */
     double workFor(int server) {
-      return Forecast.workOf(server, shares);
+      return Schedule.workOf(server, shares);
     }
   }
 
@@ -66,7 +66,7 @@ final class Protocol {
    *
    * @param leftOut the shares that the answers leave out, which the asker may get elsewhere
    * @param newestMap the answering node's map version, from which the asker may catch up
-   * @param outlook that of a relay of level 16, and otherwise null
+   * @param outlook that of a range's relay, and otherwise null
    * @param load how busy the server is in the frame's lane, or the relay's range
    * @param heldNanos for how long the answering node had the request
    * @param queueFull whether it is a refusal from a node whose queue has no room
@@ -124,6 +124,12 @@ final class Protocol {
     Reply with(Load newest, long nanos) {
       return new Reply(
           answers, glossary, leftOut, coverage, newestMap, outlook, newest, nanos, queueFull,
+          lagging, path);
+    }
+
+    Reply withOutlook(Rota.@Nullable Outlook newest) {
+      return new Reply(
+          answers, glossary, leftOut, coverage, newestMap, newest, load, heldNanos, queueFull,
           lagging, path);
     }
 

@@ -101,7 +101,7 @@ final class RangeAsk {
 
   private AskRange request(Frame frame, Glossary.Known known) {
     return new AskRange(
-        frame, known, range.duty().number(), range.first(), range.last(), List.of());
+        frame, known, range.duty().number(), range.first(), range.last(), range.covers());
   }
 
   private boolean isWorthTrying(Address relay) {
@@ -171,11 +171,14 @@ final class RangeAsk {
         peers.detector.pingNow(exchange.to);
       }
     }
-    Decision decision = exchange.judge(Kind.RELAY);
+    Decision decision = exchange.judge(Kind.RELAY, gather.medianNanos());
     return decision == Decision.HEDGE || decision == Decision.FAIL_OVER;
   }
 
   private void ended(Exchange exchange, @Nullable Reply got) {
+    if (got != null && got.outlook() != null && exchange.equals(tried.getFirst())) {
+      peers.rota.heard(range.duty().number(), got.outlook());
+    }
     if (settled || gather.done) {
       return;
     }
@@ -213,7 +216,7 @@ final class RangeAsk {
       leftOut.addAll(settled ? List.of() : leftOutOfAnswer); // Settling hands them to the frame.
 
     } else {
-      leftOut.addAll(range.owned());
+      leftOut.addAll(range.shares());
     }
   }
 }

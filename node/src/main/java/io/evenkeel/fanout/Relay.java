@@ -117,12 +117,13 @@ public final class Relay {
             ask.frame(),
             asOf,
             deadline,
-            (merged, places) -> reply.complete(reply(ask, merged, places, deadline.arrivedNanos)),
+            (merged, places) ->
+                reply.complete(reply(ask, fanOut, merged, places, deadline.arrivedNanos)),
             () -> reply.complete(mapWait.refusal())));
     return reply;
   }
 
-  private Reply reply(AskRange ask, Merged merged, int[] places, long arrivedNanos) {
+  private Reply reply(AskRange ask, FanOut fanOut, Merged merged, int[] places, long arrivedNanos) {
     byte[] all = merged.answers().bytes();
     int[] offsets = merged.offsets();
     var own = new ByteWriter(all.length);
@@ -131,11 +132,12 @@ public final class Relay {
     }
     var answers = new PackedAnswers(own.toByteArray(), merged.answers().glossary());
     return new Reply(
-        answers.bytes(),
-        answers.supplement(ask.known()),
-        merged.leftOut(),
-        merged.coverage(),
-        mapWait.maps().current().version(),
-        merged.path().afterBatching(merged.leftAtNanos() - arrivedNanos));
+            answers.bytes(),
+            answers.supplement(ask.known()),
+            merged.leftOut(),
+            merged.coverage(),
+            mapWait.maps().current().version(),
+            merged.path().afterBatching(merged.leftAtNanos() - arrivedNanos))
+        .withOutlook(fanOut.outlook());
   }
 }

@@ -18,14 +18,22 @@ final class ScopeCutter {
   private static final int CUTS_KEPT = 8;
   private static final Hold ANY_HOLD = new Hold(1, false);
 
-  /** A run of owners, which one router answers for. */
-  record Range(Duty duty, List<Share> owned) {
+  /**
+   * A run of owners, which one router answers for.
+   *
+   * @param covers those of which the owner or the server is among them
+   */
+  record Range(Duty duty, List<Share> owned, List<Cover> covers) {
     int first() {
       return owned.getFirst().owner();
     }
 
     int last() {
       return owned.getLast().owner();
+    }
+
+    List<Share> shares() {
+      return Cover.sharesOf(first(), last(), owned, covers);
     }
   }
 
@@ -40,15 +48,48 @@ final class ScopeCutter {
       return Collections.binarySearch(owners, server) >= 0;
     }
 
-    /** The same at a relay, with each covered share moved to its server's range. */
+    /** At a relay, its owners that sit the frame out by the {@link Rota}. */
+    int[] resting() {
+      return standIns.keySet().stream()
+          .mapToInt(Share::owner)
+          .filter(this::has)
+          .distinct()
+          .toArray();
+    }
+
+    /** Those of an owner in one of the ranges. */
+    List<Share> sharesOf(int owner) {
+      return ranges.get(placeOf(owner)).owned.stream()
+          .filter(share -> share.owner() == owner)
+          .toList();
+    }
+
+    private int placeOf(int owner) {
+      return ((Collections.binarySearch(owners, owner) + 1) * ranges.size() - 1) / owners.size();
+    }
+
+    /** The same, with each covered share moved to its server's range. */
     Cut with(Scope scope, List<Cover> covers) {
-      return covers.isEmpty()
-          ? this
-          : new Cut(
-              owners,
-              Cover.sharesOf(scope.first(), scope.last(), shares, covers),
-              ranges,
-              covers.stream().collect(toMap(Cover::share, Cover::server)));
+      if (covers.isEmpty()) {
+        return this;
+      } else if (ranges.isEmpty()) {
+        return new Cut(
+            owners,
+            Cover.sharesOf(scope.first(), scope.last(), shares, covers),
+            ranges,
+            covers.stream().collect(toMap(Cover::share, Cover::server)));
+      }
+      List<Range> moved =
+          ranges.stream().map(each -> new Range(each.duty, each.owned, new ArrayList<>())).toList();
+      for (Cover cover : covers) {
+        int from = placeOf(cover.share().owner());
+        int to = placeOf(cover.server());
+        moved.get(from).covers.add(cover);
+        if (to != from) {
+          moved.get(to).covers.add(cover);
+        }
+      }
+      return new Cut(owners, shares, moved, standIns);
     }
 
     /** How many roots and relays a frame passes on its way to a server. */
@@ -96,7 +137,7 @@ final class ScopeCutter {
     List<Range> ranges = new ArrayList<>();
     for (int i = 0, count = Math.min(duties.size(), owners.size()); i < count; i++) {
       var own = owners.subList(owners.size() * i / count, owners.size() * (i + 1) / count);
-      ranges.add(new Range(duties.get(i), shares(own, groups)));
+      ranges.add(new Range(duties.get(i), shares(own, groups), List.of()));
     }
     return new Cut(owners, ranges.isEmpty() ? shares(owners, groups) : List.of(), ranges, Map.of());
   }

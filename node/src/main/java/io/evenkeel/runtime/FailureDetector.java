@@ -137,8 +137,13 @@ public final class FailureDetector {
   }
 
   private double pingAllowanceNanos() {
+    return (PING_GRACE_NANOS + 2 * medianPingNanos) * doubt();
+  }
+
+  /** How little a short silence now says: 1, and up to 28 while live peers keep missing pings. */
+  public synchronized double doubt() {
     double starved = patienceSeconds() / LEAST_PATIENCE_SECONDS;
-    return (PING_GRACE_NANOS + 2 * medianPingNanos) * starved * starved;
+    return starved * starved;
   }
 
   /** How long to wait for what nobody else can give, since leases lapse and return. */

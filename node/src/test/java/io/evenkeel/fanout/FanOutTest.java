@@ -8,7 +8,6 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -224,7 +223,6 @@ class FanOutTest {
   }
 
   @Test
-  @KnownBug(value = "slow-servers-are-covered-too-much", failsAt = "2% of 1,200 requests")
   void aSlowServerIsHedgedWithinTheBudget() {
     rig.searchTimes.put(3, Duration.ofMillis(300));
     int hedged = 0;
@@ -268,31 +266,12 @@ class FanOutTest {
   }
 
   @Test
-  @KnownBug(value = "slow-servers-are-covered-too-much", failsAt = "it rests between them")
   void aServerThatCannotKeepUpStillDoesMostOfWhatItHasTimeFor() {
     rig.queueFrames(3, Duration.ofMillis(40));
     assertThat(slowestOfSteadySearches(1000)).isLessThan(Duration.ofMillis(80));
     assertThat(rig.framesQueued)
         .as("of 100 that it has time for; it rests between them")
         .isBetween(55, 80);
-    assertThat(rig.secondPasses)
-        .as("2% of the requests, at half the cost each")
-        .isLessThanOrEqualTo(12 * 1000 / 25);
-
-    rig.queueFrames(3, Duration.ofMillis(1));
-    rig.world.runFor(Duration.ofSeconds(1));
-    rig.covers = 0;
-    slowestOfSteadySearches(100);
-    assertThat(rig.covers).isZero();
-  }
-
-  @Test
-  void aServerThatCannotKeepUpIsCoveredButStillTriedAndThenUsedAgain() {
-    rig.queueFrames(3, Duration.ofMillis(40));
-    assertThat(slowestOfSteadySearches(1000)).isLessThan(Duration.ofMillis(80));
-    assertThat(rig.framesQueued)
-        .as("of 100 that it has time for, only those that show whether it has recovered")
-        .isBetween(10, 25);
     assertThat(rig.secondPasses)
         .as("2% of the requests, at half the cost each")
         .isLessThanOrEqualTo(12 * 1000 / 25);

@@ -10,7 +10,6 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,7 +95,6 @@ class ForecastTest {
   }
 
   @Test
-  @KnownBug(value = "covers-take-requests-of-their-own", failsAt = "expected: 0")
   void aDeadServersCoversCostNoRequestsThoughSeveralRootsChooseThem() {
     var rig = new FanOutRig(1, 36, WITH_ROOTS);
     rig.servers.get(3).crash(true);
@@ -104,7 +102,6 @@ class ForecastTest {
   }
 
   @Test
-  @KnownBug(value = "covers-take-requests-of-their-own", failsAt = "expected: 0")
   void norDoThoseOfAnEvictedServerThatAnswersPings() {
     ClusterMap map = FirstAssignment.example(36, 4 * 36, 3, 1);
     var servers = new ArrayList<>(map.servers());

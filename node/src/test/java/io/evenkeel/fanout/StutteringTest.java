@@ -3,7 +3,6 @@ package io.evenkeel.fanout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.sim.SimNode;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -34,7 +33,6 @@ class StutteringTest {
   }
 
   @Test
-  @KnownBug(value = "slow-servers-are-covered-too-much", failsAt = "if nothing adapts")
   void falseAlarmsSoonStopCausingCoversOnIdleMachinesToo() {
     var rig = new FanOutRig(1, 12, 0);
     var random = new Random(1);

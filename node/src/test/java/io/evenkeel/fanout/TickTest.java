@@ -6,7 +6,6 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.MessageTypes;
 import io.evenkeel.sim.SimNode;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,7 +32,6 @@ class TickTest {
   }
 
   @Test
-  @KnownBug(value = "covers-take-requests-of-their-own", failsAt = "to be between")
   void aRootThatHasSentTwoFramesOnOneTickStillAgreesAboutTheRota() {
     IntStream.range(0, SERVERS).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(8)));
     rig.queueFrames(3, Duration.ofMillis(16));

@@ -1,0 +1,101 @@
+package io.evenkeel.fanout;
+
+import com.carrotsearch.hppc.IntDoubleHashMap;
+import io.evenkeel.index.Share;
+import io.evenkeel.map.ClusterMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+
+/** When each server would finish, in any unit of time, as covers are added to its work. */
+final class Schedule {
+  // What a cover costs, against a search of the server's own shares: one pass, and each share.
+  private static final double PASS_WORK = 0.4;
+  private static final double SHARE_WORK = 0.05;
+
+  private final IntToDoubleFunction finishAtFirst;
+  private final IntToDoubleFunction ownTime;
+  private final IntDoubleHashMap finishes = new IntDoubleHashMap();
+
+  /** {@code ownTime} is what a server takes over its own shares. */
+  Schedule(IntToDoubleFunction finishAtFirst, IntToDoubleFunction ownTime) {
+    this.finishAtFirst = finishAtFirst;
+    this.ownTime = ownTime;
+  }
+
+  double finishOf(int server) {
+    if (!finishes.containsKey(server)) {
+      finishes.put(server, finishAtFirst.applyAsDouble(server));
+    }
+    return finishes.get(server);
+  }
+
+  /**
+   * Puts first the server that would finish soonest. One that needs a further pass counts as later
+   * still, and the more so if it can take few of the shares, since that work is lost to others.
+   */
+  Comparator<Integer> soonest(CoverChoice covers) {
+    return Comparator.<Integer>comparingDouble(
+            server ->
+                finishOf(server)
+                    + (covers.has(server)
+                        ? 0
+                        : PASS_WORK
+                            * ownTime.applyAsDouble(server)
+                            * (2 + 4.0 / covers.reach(server))))
+        .thenComparing(server -> !covers.has(server))
+        .thenComparingInt(server -> -covers.reach(server));
+  }
+
+  /** Notes that the server takes one of those shares. */
+  void cover(int server, CoverChoice covers) {
+    add(server, SHARE_WORK + (covers.has(server) ? 0 : PASS_WORK));
+    covers.add(server);
+  }
+
+  private void add(int server, double work) {
+    finishes.put(server, finishOf(server) + work * ownTime.applyAsDouble(server));
+  }
+
+  /**
+   * Gives all of one owner's shares to fit neighbours, if they would be done by then. Otherwise it
+   * gives none, since one share costs the owner nearly as much as all.
+   */
+  List<Cover> relieve(ClusterMap map, List<Share> shares, IntPredicate fit, double by) {
+    var choice = new CoverChoice(map, shares);
+    IntDoubleHashMap before = finishes.clone();
+    List<Cover> covers = new ArrayList<>();
+    for (Share share : shares) {
+      Optional<Integer> best =
+          map.serving(map.group(share.group())).stream()
+              .filter(server -> server != share.owner() && fit.test(server))
+              .min(soonest(choice));
+      best.ifPresent(server -> cover(server, choice));
+      if (best.isEmpty() || finishOf(best.get()) >= by) {
+        finishes.clear();
+        finishes.putAll(before);
+        return List.of();
+      }
+      covers.add(new Cover(share, best.get()));
+    }
+    shares.stream().findFirst().ifPresent(share -> add(share.owner(), -1));
+    return covers;
+  }
+
+  /** What a request for those shares costs that server for each search. */
+  static double workOf(int server, List<Share> shares) {
+    var covered = new HashSet<Integer>();
+    double work = 0;
+    boolean own = false;
+    for (Share share : shares) {
+      own |= share.owner() == server;
+      work +=
+          share.owner() == server ? 0 : SHARE_WORK + (covered.add(share.owner()) ? PASS_WORK : 0);
+    }
+    return work + (own ? 1 : 0);
+  }
+}
