@@ -3,7 +3,7 @@
 **Problem.** One of twelve servers was three times as slow, and the rest had half of their time to spare. Yet searches waited for hundreds of milliseconds, mostly on *healthy* servers.
 The [rota](uneven-machines.md) drew covers by lots, held each draw for five frames, and went by figures that were 350 ms old. A cover adds 60 to 100% to its server's work, so queues built up on whoever had been idle.
 
-**Choice.** Whoever asks the servers forecasts when each would finish the next frame, and gives an owner's shares to its neighbours if they would finish well before it. The rota is gone.
+**Choice.** Whoever asks the servers forecasts when each would finish the next frame, and gives an owner's shares to its neighbours if they would finish well before it. The rota went, and [later came back](#a-rota-for-what-lasts) for lasting causes.
 It had saved a relay twelve requests a frame for each covered server. With three trios there are three.
 
 Each figure is p50 / p99 in ms, of one run of [the scale simulator](../docs/scale-simulator.md) with `--traced`, in steps of 2 or 3 s. A third of a p99 is noise. None is from real machines.
@@ -33,4 +33,15 @@ A spell on one of its neighbours then leaves some groups with one quick member, 
 | The margin is a whole median with no slack, unless the server is known to be slow | Not measured. It keeps noise from moving work where all servers share their cores. |
 | Fetches avoid a server whose replies are slow | Not measured by itself. |
 
-A relay of feature level 16 still announces its rota. New routers ignore it, and new relays follow the covers that old routers send. So in a mixed cluster an old relay's slow server is only hedged.
+## A rota for what lasts
+
+Once trios were off, a relay's cover took up to ten [requests of their own](bugs/covers-take-requests-of-their-own.md), for as long as its owner was slow or dead. Only whoever asks the relays can move a share to another range, and all of those must agree.
+So the rota is back for lasting causes, beside the forecast for passing ones. It is not the old one:
+
+| | The old rota | Now |
+|---|---|---|
+| Who rests | By lateness and by load | By capacity alone. Lateness is the forecast's. |
+| Who covers | Lots, weighted by how busy each was 350 ms ago, covers included | The forecast's own rule, on the time that each server's own shares take |
+| For how long | Five frames | Two sets of neighbours take turns, frame by frame |
+
+With one range the relay sees every queue and its covers join anyway, so there is no rota. The messages are those of level 16. Old and new routers follow each other's figures but choose different covers, which only makes more frames.

@@ -1,6 +1,6 @@
 # Covering a slow server takes requests of its own
 
-Status: open
+Status: fixed
 Kind: other
 
 **Found by** `TickTest`, once [trios](../trios.md) were off by default.
@@ -9,6 +9,6 @@ Kind: other
 
 **Cause.** The rota let a cover join the request that its server gets from its own relay. [Routing by forecast](../routing-by-forecast.md) gave that up, counting on three neighbours for each cover. Without trios there are up to ten.
 
-**Fix, not tried.** Count a request to another range in the forecast's price of a cover, or let relays join such covers again.
+**Fix.** Dead and lastingly slow servers are covered by [a rota](../routing-by-forecast.md#a-rota-for-what-lasts) again, which chooses as the forecast does.
 
 **Test.** `TickTest.aRootThatHasSentTwoFramesOnOneTickStillAgreesAboutTheRota`, and two cases of `ForecastTest`, with their limits unchanged.
