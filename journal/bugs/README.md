@@ -498,13 +498,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [Covering a slow server takes requests of its own](covers-take-requests-of-their-own.md) | Open |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Open |
 | [Cold small servers are slow](k21-cold-small-servers.md) | Open |
 | [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
-| [Slow servers are covered more than they need be](slow-servers-are-covered-too-much.md) | Open |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [`bench` used connections as the router closed them](bench-meets-closed-connections.md) | Fixed |
@@ -515,6 +513,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
 | [A completion with sub-fields refused weighted inputs](completion-with-sub-fields-refuses-weights.md) | Fixed |
 | [A changed component broke the templates that use it](component-breaks-its-template.md) | Fixed |
+| [Covering a slow server takes requests of its own](covers-take-requests-of-their-own.md) | Fixed |
 | [A router's wrong clock dated a new index](creation-time-is-not-outvoted.md) | Fixed |
 | [A credentials file with a byte order mark named another user](credentials-with-a-byte-order-mark.md) | Fixed |
 | [A cut link made a write's refresh name a healthy server](cut-link-fails-a-refresh.md) | Fixed |
@@ -623,6 +622,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A slow clock gives a name to the newer of two indexes](slow-clock-gives-the-name-to-the-new-index.md) | Fixed |
 | [An overload of slow searches gave 503s and partial answers](slow-searches-overload-gives-503s.md) | Fixed |
 | [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
+| [Slow servers are covered more than they need be](slow-servers-are-covered-too-much.md) | Fixed |
 | [A facet of 140 buckets was refused for having over 65,535](small-facet-refused.md) | Fixed |
 | [A split during a load made searches partial](split-makes-searches-partial.md) | Fixed |
 | [A round of splits filled disks that were just under 85%](splits-fill-low-disks.md) | Fixed |
