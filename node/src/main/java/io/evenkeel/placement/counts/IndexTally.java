@@ -33,7 +33,7 @@ final class IndexTally implements GroupTally {
    *
    * @param from where its terms begin in {@link #numbers}
    */
-  private record Field(int place, TermField terms, int space, BytesRef prefix, long from) {}
+  private record Field(int place, FieldWords words, long from) {}
 
   /** The fields of a segment's listings or nested objects, and the objects within those. */
   private record Level(List<Field> fields, List<Nested> within) {}
@@ -96,7 +96,7 @@ final class IndexTally implements GroupTally {
       long seenAt = (long) Long.BYTES * number;
       if (counts.add(group, number, (int) seen.getLong(seenAt))) {
         Field field = fields.get(met.getInt(at + Integer.BYTES));
-        BytesRef spelling = spell(field, met.getInt(at + 2 * Integer.BYTES));
+        BytesRef spelling = field.words.spell(termOf(field, met.getInt(at + 2 * Integer.BYTES)), word);
         counts.name(number, Arrays.copyOf(spelling.bytes, spelling.length));
       }
       seen.setLong(seenAt, 0);
@@ -106,19 +106,12 @@ final class IndexTally implements GroupTally {
 
   private Level levelOf(Segment segment, Schema schema) {
     var found = new ArrayList<Field>();
-    segment
-        .termFields()
-        .forEach(
-            (name, terms) -> {
-              String prefix = schema.wordPrefix(name);
-              if (prefix != null) {
-                var bytes = new BytesRef(prefix);
-                found.add(new Field(fields.size(), terms, schema.wordSpace(), bytes, numbersEnd));
-                fields.add(found.getLast());
-                numbersEnd += (long) Integer.BYTES * terms.size();
-                numbers.reserve(numbersEnd);
-              }
-            });
+    for (FieldWords words : FieldWords.in(segment, schema)) {
+      found.add(new Field(fields.size(), words, numbersEnd));
+      fields.add(found.getLast());
+      numbersEnd += (long) Integer.BYTES * words.terms().size();
+      numbers.reserve(numbersEnd);
+    }
     List<Nested> within =
         segment.children().values().stream()
             .flatMap(List::stream)
@@ -130,8 +123,9 @@ final class IndexTally implements GroupTally {
   /** Counts the words of a listing, or of an object within it, as those of the current listing. */
   private void count(Level level, int slot) {
     for (Field field : level.fields) {
-      if (slot < field.terms.slots()) {
-        count(field, field.terms.tokens(slot, tokens));
+      TermField terms = field.words.terms();
+      if (slot < terms.slots()) {
+        count(field, terms.tokens(slot, tokens));
       }
     }
     for (Nested nested : level.within) {
@@ -160,9 +154,7 @@ final class IndexTally implements GroupTally {
     long at = field.from + (long) Integer.BYTES * token;
     int number = numbers.getInt(at);
     if (number == WordRows.UNKNOWN) {
-      BytesRef spelling = spell(field, token);
-      long hash = Hashes.of(spelling.bytes, 0, spelling.length);
-      number = counts.numberOf(WordKeys.of(field.space, hash));
+      number = counts.numberOf(field.words.keyOf(termOf(field, token), word));
       numbers.setInt(at, number);
       seen.reserve(Long.BYTES * (number + 1L));
     }
@@ -177,10 +169,8 @@ final class IndexTally implements GroupTally {
     metEnd += MET_BYTES;
   }
 
-  private BytesRef spell(Field field, int token) {
-    word.copyBytes(field.prefix);
-    word.append(field.terms.term(token, term));
-    return word.get();
+  private BytesRef termOf(Field field, int token) {
+    return field.words.terms().term(token, term);
   }
 
   @Override

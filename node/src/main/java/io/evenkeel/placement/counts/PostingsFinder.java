@@ -120,18 +120,12 @@ final class PostingsFinder implements WordFinder {
       Slots all = Slots.range(0, segment.size());
       var any = new Slots(segment.size());
       var one = new Slots(segment.size());
-      segment
-          .termFields()
-          .forEach(
-              (name, field) -> {
-                String prefix = schema.wordPrefix(name);
-                if (prefix != null) {
-                  for (int term : termsOf(field, prefix, schema.wordSpace(), keys)) {
-                    field.postings(term, postings).match(all, one);
-                    any.or(one);
-                  }
-                }
-              });
+      for (FieldWords field : FieldWords.in(segment, schema)) {
+        for (int term : termsOf(field, keys)) {
+          field.terms().postings(term, postings).match(all, one);
+          any.or(one);
+        }
+      }
       for (List<Children> ofPath : segment.children().values()) {
         for (Children objects : ofPath) {
           objects.addParents(having(objects.segment(), schema, keys), any, new Batch());
@@ -142,8 +136,8 @@ final class PostingsFinder implements WordFinder {
   }
 
   /** The numbers of the field's terms that are among these words. */
-  private int[] termsOf(TermField field, String prefix, int space, Set<Long> keys) {
-    LongIntHashMap numbers = termNumbers.computeIfAbsent(field, _ -> new LongIntHashMap());
+  private int[] termsOf(FieldWords field, Set<Long> keys) {
+    LongIntHashMap numbers = termNumbers.computeIfAbsent(field.terms(), _ -> new LongIntHashMap());
     synchronized (numbers) {
       if (numbers.size() > MOST_REMEMBERED_WORDS) {
         numbers.clear();
@@ -151,21 +145,19 @@ final class PostingsFinder implements WordFinder {
       if (!keys.stream().allMatch(numbers::containsKey)) {
         var looked = new LongIntHashMap(numbers);
         keys.forEach(key -> looked.putIfAbsent(key, TermField.NO_TERM));
-        lookUp(field, new BytesRef(prefix), space, looked);
+        lookUp(field, looked);
         numbers.putAll(looked);
       }
       return keys.stream().mapToInt(numbers::get).filter(n -> n != TermField.NO_TERM).toArray();
     }
   }
 
-  private static void lookUp(TermField field, BytesRef prefix, int space, LongIntHashMap numbers) {
+  private static void lookUp(FieldWords field, LongIntHashMap numbers) {
     var word = new BytesRefBuilder();
     long[] key = {0};
-    field.findAll(
+    field.terms().findAll(
         term -> {
-          word.copyBytes(prefix);
-          word.append(term);
-          key[0] = WordKeys.of(space, Hashes.of(word.bytes(), 0, word.length()));
+          key[0] = field.keyOf(term, word);
           return numbers.containsKey(key[0]);
         },
         number -> numbers.put(key[0], number));
