@@ -126,9 +126,9 @@ record RestoreWriter(
   private static Schema.Checked check(Schema schema, byte[] source) {
     try {
       Schema.Checked checked = schema.check(source);
-      return checked.newFields() == null ? checked : schema.checkLeniently(source);
+      return checked.newFields() == null ? checked : schema.sources().checkLeniently(source);
     } catch (ApiException unfit) {
-      return schema.checkLeniently(source);
+      return schema.sources().checkLeniently(source);
     }
   }
 }

@@ -72,7 +72,7 @@ public final class Editions {
         && !(definition.has(AMENDED) && request.has("mappings"))
         && indexing(next).equals(indexing(definition))) {
       definition.setAll(next);
-      schema.countSearchAnalyzerChange(definition);
+      schema.changed().countSearchAnalyzerChange(definition);
       var end = new Redefinition.End(Redefinition.Outcome.APPLIED, nowMillis, 0, "");
       return with(schema, definition, new Redefinition(mappingVersion, nowMillis, end));
     }
@@ -103,7 +103,7 @@ public final class Editions {
    * edition that gains one, or a dynamic object, while it is being built is begun again.
    */
   public static String withMappings(Schema schema, JsonNode mappings, int mappingVersion) {
-    String grown = schema.withMappings(mappings, mappingVersion);
+    String grown = schema.changed().withMappings(mappings, mappingVersion);
     ObjectNode definition = Schema.parse(grown).definition();
     ObjectNode before = schema.definition();
     if (definition.get("mappings").equals(before.get("mappings"))) {
@@ -116,7 +116,7 @@ public final class Editions {
         && !indexing(next).equals(indexing(before.get("next")))) {
       next.put("edition", mappingVersion).put("word_space", schema.wordSpace()).remove("added");
     }
-    return schema.checked(definition.toString());
+    return schema.changed().checked(definition.toString());
   }
 
   /**
@@ -126,16 +126,16 @@ public final class Editions {
    */
   public static String withStoredFields(Schema schema, String mappings, int mappingVersion) {
     ObjectNode definition = schema.definition();
-    schema.addToNext(definition, StrictJson.stored(mappings), _ -> {});
+    schema.changed().addToNext(definition, StrictJson.stored(mappings), _ -> {});
     definition.withObjectProperty("next").remove("added");
-    return schema.checked(WritableVersions.extended(schema, definition, mappingVersion));
+    return schema.changed().checked(WritableVersions.extended(schema, definition, mappingVersion));
   }
 
   /** Has placement count and level the next edition's words, in a word space that is not in use. */
   public static String countNext(Schema schema, int wordSpace) {
     ObjectNode definition = schema.definition();
     definition.withObjectProperty("next").put("word_space", wordSpace);
-    return schema.checked(definition.toString());
+    return schema.changed().checked(definition.toString());
   }
 
   /** Switches to the edition that is being built, or drops it. */
@@ -151,8 +151,10 @@ public final class Editions {
   }
 
   private static String with(Schema schema, ObjectNode definition, Redefinition redefinition) {
-    return schema.checked(
-        definition.set("redefinition", StrictJson.MAPPER.valueToTree(redefinition)).toString());
+    return schema
+        .changed()
+        .checked(
+            definition.set("redefinition", StrictJson.MAPPER.valueToTree(redefinition)).toString());
   }
 
   /**

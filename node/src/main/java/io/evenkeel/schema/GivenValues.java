@@ -20,13 +20,19 @@ public final class GivenValues implements ValueSink {
 
   /** Those that stand under each field's name, in nested objects too. */
   public static Map<String, List<JsonNode>> inSource(Schema schema, byte[] source) {
-    return schema.read(source, Integer.MAX_VALUE, false, () -> new GivenValues(null)).byField;
+    return schema
+        .sources()
+        .read(source, Integer.MAX_VALUE, false, () -> new GivenValues(null))
+        .byField;
   }
 
   /** Those that were indexed for the listing, or for its nested objects at a path, with copies. */
   public static Map<String, List<JsonNode>> indexed(
       Schema schema, byte[] source, int mappingVersion, String path) {
-    return schema.read(source, mappingVersion, false, () -> new GivenValues(path)).byField;
+    return schema
+        .sources()
+        .read(source, mappingVersion, false, () -> new GivenValues(path))
+        .byField;
   }
 
   @Override

@@ -20,7 +20,7 @@ final class ListingCheck {
   }
 
   Checked run() {
-    Checked checked = schema.within(Budget.For.LISTING, this::underKnownFields);
+    Checked checked = schema.sources().within(Budget.For.LISTING, this::underKnownFields);
     checked = checked.newFields() == null ? underNextEdition(checked) : checked;
     JsonNode newFields = checked.newFields();
     if (newFields == null) {
@@ -28,9 +28,10 @@ final class ListingCheck {
     }
 
     // Checked under its new fields too, so that a bad listing never changes the mapping.
-    byte[] text = schema.mergedDynamic(newFields, 0).without("aliases").toString().getBytes(UTF_8);
+    byte[] text =
+        schema.changed().mergedDynamic(newFields, 0).without("aliases").toString().getBytes(UTF_8);
     var grown = new Schema(StrictJson.object(text, MappingParser.ERROR));
-    checked = passed(grown.analyseStrictly(source, Integer.MAX_VALUE), newFields);
+    checked = passed(grown.sources().analyseStrictly(source, Integer.MAX_VALUE), newFields);
     return new ListingCheck(grown, source).underNextEdition(checked);
   }
 
@@ -39,7 +40,7 @@ final class ListingCheck {
     var values = new ValueCollector();
     var unknown = new DynamicFields(schema);
     new ListingReader(schema, Integer.MAX_VALUE, true, values, unknown)
-        .read(schema.root(), Schema.parseSource(source));
+        .read(schema.root(), Sources.parseSource(source));
     return unknown.inferred() == null
         ? passed(values.finish(), null)
         : new Checked(new long[0], new byte[0], unknown.inferred());
@@ -56,10 +57,10 @@ final class ListingCheck {
       return new Checked(
           schema.counted().size() == 1
               ? checked.words()
-              : Schema.both(checked.words(), trial.analysed().words(next.wordSpace()).hashes()),
+              : Sources.both(checked.words(), trial.analysed().words(next.wordSpace()).hashes()),
           checked.analysis(),
           checked.newFields() == null && unmapped != null
-              ? StrictJson.newObject().set(Schema.FOR_NEXT, unmapped)
+              ? StrictJson.newObject().set(Definitions.FOR_NEXT, unmapped)
               : checked.newFields());
     } catch (ApiException e) {
       throw new ApiException(

@@ -13,19 +13,13 @@ import io.evenkeel.schema.analysis.AnalysisVersion;
 import io.evenkeel.schema.analysis.Analyzers;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.Glob;
-import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
-import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.wire.Hashes;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Schema {
   /** The version of the definition's layout. */
-  private static final int FORMAT = 1;
+  static final int FORMAT = 1;
 
   /** The key of an edition's {@link AnalysisVersion}. */
   static final String ANALYSIS_VERSION = "analysis_version";
-
-  /** Wraps a listing's new fields when only the edition that is being built lacks any. */
-  static final String FOR_NEXT = "next";
 
   /**
    * The edition of an unreadable definition. No readable one has it, so a release that can read the
@@ -70,7 +61,7 @@ public final class Schema {
   public record Checked(long[] words, byte[] analysis, @Nullable JsonNode newFields) {}
 
   /** A definition that this release cannot read. */
-  private record Unreadable(String text, ApiException cause) {}
+  record Unreadable(String text, ApiException cause) {}
 
   private final ObjectNode definition;
   private final Analyzers analyzers;
@@ -243,33 +234,16 @@ public final class Schema {
 
   /** Checks the body of a request to create an index, which may be empty, and defines it. */
   public static String define(byte[] body) {
-    ObjectNode definition = define(body, new MappingMerge());
-    Analyzers.check(analysisOf(definition));
-    return checked(definition.toString(), _ -> false);
+    return Definitions.define(body);
   }
 
-  /** The same for the definition in an export, which an earlier release may have stored. */
-  public static String defineRestored(byte[] body) {
-    ObjectNode definition = define(body, MappingMerge.ofRestored());
-    IndexSettings.respell(definition.get("settings"));
-    Analyzers.checkRestored(analysisOf(definition));
-    return checked(definition.toString(), _ -> true);
+  /** Makes the definitions that may follow this one. */
+  public Definitions changed() {
+    return new Definitions(this);
   }
 
-  private static ObjectNode define(byte[] body, MappingMerge merge) {
-    var request =
-        new Options(StrictJson.body(body, "parse_exception"), "create index", "parse_exception");
-    ObjectNode definition = StrictJson.newObject().put("format", FORMAT);
-    setAnalysisVersion(definition, AnalysisVersion.NEWEST);
-    JsonNode settings = request.get("settings");
-    definition.set(
-        "settings", settings == null ? StrictJson.newObject() : IndexSettings.normalize(settings));
-    ObjectNode mappings = definition.putObject("mappings");
-    merge.merge(
-        mappings, Objects.requireNonNullElse(request.get("mappings"), StrictJson.newObject()));
-    request.object("aliases").finish();
-    request.finish();
-    return definition;
+  public Sources sources() {
+    return new Sources(whole);
   }
 
   /** The schema of any text, which may have a {@link #problem}. Those in use are cached. */
@@ -283,53 +257,17 @@ public final class Schema {
     return unreadable == null ? null : unreadable.cause().reason();
   }
 
+  @Nullable Unreadable unreadable() {
+    return unreadable;
+  }
+
+  List<ApiException> flaws() {
+    return flaws;
+  }
+
   /** Whether it breaks a rule for new definitions that came after it was first stored. */
   public boolean isFlawed() {
     return !flaws.isEmpty();
-  }
-
-  /** Throws a 400 unless a definition to follow this one can be read, and has no new flaw. */
-  String checked(String given) {
-    return checked(
-        given, flaw -> flaws.stream().anyMatch(old -> old.reason().equals(flaw.reason())));
-  }
-
-  private static String checked(String given, Predicate<ApiException> tolerated) {
-    String definition = Surrogates.mended(given);
-    Schema schema = parse(definition);
-    if (schema.unreadable != null) {
-      throw schema.unreadable.cause();
-    }
-    for (ApiException flaw : schema.flaws) {
-      if (!tolerated.test(flaw)) {
-        throw flaw;
-      }
-    }
-    return definition;
-  }
-
-  /**
-   * The definition with more mappings. It equals this one's if they add nothing.
-   *
-   * @param mappingVersion the version that the new definition will have
-   */
-  public String withMappings(JsonNode mappings, int mappingVersion) {
-    ObjectNode grown = merged(mappings, mappingVersion);
-    if (next != null) {
-      MappingOverlay.follow(
-          grown.withObject("/next/mappings"),
-          definition.get("mappings"),
-          grown.get("mappings"),
-          "",
-          path -> grown.withObject("/next/added").put(path, mappingVersion));
-    }
-    return checked(grown.toString());
-  }
-
-  /** As {@link #withMappings}, for fields that a listing brought. */
-  public String withDynamicFields(JsonNode mappings, int mappingVersion) {
-    return checked(
-        WritableVersions.extended(this, mergedDynamic(mappings, mappingVersion), mappingVersion));
   }
 
   /**
@@ -341,46 +279,9 @@ public final class Schema {
     return WritableVersions.oldest(definition, mappingVersion);
   }
 
-  /** The definition with other values for settings that change no listing. A null removes one. */
-  public String withSettings(JsonNode settings) {
-    ObjectNode changed = definition();
-    IndexSettings.update(changed.withObjectProperty("settings"), settings);
-    if (next != null) {
-      IndexSettings.update(changed.withObject("/next/settings"), settings);
-    }
-    return checked(changed.toString());
-  }
-
-  /**
-   * The definition with these aliases, which this package does not read, in place of its own. One
-   * that cannot be read stays as it is.
-   */
-  public String withAliases(ObjectNode aliases) {
-    if (unreadable != null) {
-      return unreadable.text();
-    }
-    ObjectNode copy = definition();
-    return (aliases.isEmpty() ? copy.without("aliases") : copy.set("aliases", aliases)).toString();
-  }
-
   /** The note that it is still being restored, which this package does not read, or null. */
   public @Nullable JsonNode restore() {
     return definition.get("restore");
-  }
-
-  public String withRestore(@Nullable JsonNode note) {
-    ObjectNode copy = definition();
-    return (note == null ? copy.without("restore") : copy.set("restore", note)).toString();
-  }
-
-  /** The definition with that {@linkplain WordKeys word space}, which no other index may have. */
-  public String inWordSpace(int space) {
-    return definition.deepCopy().put("word_space", space).toString();
-  }
-
-  /** The definition of a new index, with the newest analysis that all its cluster's nodes have. */
-  public String atFeatureLevel(int level) {
-    return setAnalysisVersion(definition(), AnalysisVersion.at(level)).toString();
   }
 
   /** The editions whose words are counted: this one, and the next once it has its own space. */
@@ -420,35 +321,6 @@ public final class Schema {
     return aliasesTree().path(name);
   }
 
-  private ObjectNode merged(JsonNode mappings, int mappingVersion) {
-    ObjectNode grown = definition();
-    var merge = MappingMerge.within(analyzers);
-    merge.merge(grown.withObjectProperty("mappings"), mappings);
-    merge.addedPaths().forEach(path -> grown.withObjectProperty("added").put(path, mappingVersion));
-    countSearchAnalyzerChange(grown);
-    return grown;
-  }
-
-  ObjectNode mergedDynamic(JsonNode found, int mappingVersion) {
-    ObjectNode grown = found.has(FOR_NEXT) ? definition() : merged(found, mappingVersion);
-    addToNext(
-        grown,
-        found.has(FOR_NEXT) ? found.get(FOR_NEXT) : found,
-        path -> grown.withObject("/next/added").put(path, mappingVersion));
-    return grown;
-  }
-
-  /** Gives dynamic fields to the edition that is being built, in a copy of this definition. */
-  void addToNext(ObjectNode grown, JsonNode found, Consumer<String> added) {
-    if (next != null) {
-      MappingOverlay.followDynamic(
-          grown.withObject("/next/mappings"),
-          next.root,
-          next.detectsDates() ? found : DynamicFields.withoutDates(found),
-          added);
-    }
-  }
-
   DynamicTemplates templates() {
     return templates;
   }
@@ -480,14 +352,6 @@ public final class Schema {
     return definition.path("search_analyzer_changes").asInt();
   }
 
-  /** Notes in a definition that follows this one whether it makes such a change. */
-  void countSearchAnalyzerChange(ObjectNode changed) {
-    if (MappingMerge.changesASearchAnalyzer(definition.get("mappings"), changed.get("mappings"))
-        || !analysisOf(definition).equals(analysisOf(changed))) {
-      changed.put("search_analyzer_changes", searchAnalyzerChanges() + 1);
-    }
-  }
-
   /** A copy of the mappings, as {@code GET _mapping} shows them. */
   public JsonNode mappings() {
     ObjectNode mappings = StrictJson.stored(definition.get("mappings").toString());
@@ -501,6 +365,11 @@ public final class Schema {
   /** A copy of the settings, as {@code GET _settings} shows them under {@code index}. */
   public JsonNode settings() {
     return definition.get("settings").deepCopy();
+  }
+
+  /** The definition itself, which must not be changed. */
+  JsonNode tree() {
+    return definition;
   }
 
   ObjectNode definition() {
@@ -582,32 +451,11 @@ public final class Schema {
   }
 
   /**
-   * Checks a listing as a rebuild reads a stored one: what does not fit is left out, and no field
-   * is added. Throws a 400 only if some server might lack the stack to read it.
-   */
-  public Checked checkLeniently(byte[] source) {
-    ValueCollector values =
-        read(
-            source,
-            Integer.MAX_VALUE,
-            false,
-            Budget.For.RESTORED_LISTING,
-            ValueCollector::new,
-            ListingReader.IGNORE);
-    return new Checked(values.finish().words(wordSpace()).hashes(), new byte[0], null);
-  }
-
-  /**
    * What the search index holds of a listing that was checked at {@code mappingVersion}. It leaves
    * out a value that only an earlier release took, or what of it is past the {@link Budget}.
    */
   public AnalysedListing analyse(byte[] source, int mappingVersion) {
-    return read(source, mappingVersion, false, ValueCollector::new).finish();
-  }
-
-  /** The same, but it throws a 400 that names any value which does not fit. */
-  public AnalysedListing analyseStrictly(byte[] source, int mappingVersion) {
-    return read(source, mappingVersion, true, ValueCollector::new).finish();
+    return sources().read(source, mappingVersion, false, ValueCollector::new).finish();
   }
 
   /**
@@ -628,36 +476,6 @@ public final class Schema {
     return AnalysisPacker.OF_PROCESS.pack(analysed, sourceBytes, analyzers.version());
   }
 
-  /** What holds a listing's nested objects. Its own values are left unread. */
-  public NestedObject nestedObjects(byte[] source, int mappingVersion) {
-    class Children implements ValueSink {
-      final ValueCollector listing = new ValueCollector();
-
-      @Override
-      public ValueSink child(String path, JsonNode object) {
-        return listing.child(path, object);
-      }
-    }
-    return read(source, mappingVersion, false, Children::new).listing.finishWithSources();
-  }
-
-  /** The hashes of a checked listing's placement words, in all {@link #counted} editions. */
-  public long[] wordHashes(byte[] source, int mappingVersion) {
-    return wordHashes(analyse(source, mappingVersion), source, mappingVersion);
-  }
-
-  /** The same, given this edition's analysis of it. */
-  public long[] wordHashes(AnalysedListing analysed, byte[] source, int mappingVersion) {
-    long[] own = analysed.words(wordSpace()).hashes();
-    return counted().size() == 1
-        ? own
-        : both(own, counted().getLast().wordHashes(source, mappingVersion));
-  }
-
-  static long[] both(long[] first, long[] second) {
-    return LongStream.concat(LongStream.of(first), LongStream.of(second)).toArray();
-  }
-
   /** What comes before a field's terms in placement words, or null if they are no such words. */
   public @Nullable String wordPrefix(String path) {
     Mapped.Leaf field = field(path);
@@ -666,58 +484,5 @@ public final class Schema {
       case FieldType.Keyword _ -> path + "=";
       case null, default -> null;
     };
-  }
-
-  /** The strings that a listing gives to some text and keyword fields, copies included. */
-  public Map<String, List<String>> strings(byte[] source, Predicate<String> paths) {
-    class Strings implements ValueSink {
-      final Map<String, List<String>> byField = new HashMap<>();
-
-      @Override
-      public void read(Mapped.Leaf field, JsonNode value) {
-        if (paths.test(field.path())
-            && (!(field.type() instanceof FieldType.Keyword type)
-                || value.asText().length() <= type.ignoreAbove())) {
-          byField
-              .computeIfAbsent(field.path(), _ -> new ArrayList<>())
-              .add(Surrogates.mended(value.asText()));
-        }
-      }
-    }
-    return read(source, Integer.MAX_VALUE, false, Strings::new).byField;
-  }
-
-  /** Reads a listing into a new sink, within a budget of its own. */
-  <S extends ValueSink> S read(byte[] source, int version, boolean strict, Supplier<S> sinks) {
-    Budget.For purpose = strict ? Budget.For.LISTING : Budget.For.STORED_LISTING;
-    return read(source, version, strict, purpose, sinks, ListingReader.IGNORE);
-  }
-
-  <S extends ValueSink> S read(
-      byte[] source,
-      int version,
-      boolean strict,
-      Budget.For purpose,
-      Supplier<S> sinks,
-      ListingReader.UnknownFields unknown) {
-    return within(
-        purpose,
-        () -> {
-          S sink = sinks.get();
-          new ListingReader(whole, version, strict, sink, unknown).read(root, parseSource(source));
-          return sink;
-        });
-  }
-
-  /** It waits for the analyzers first, so as to hold no turn that other indexes' listings need. */
-  <T> T within(Budget.For purpose, Supplier<T> work) {
-    analyzers.awaitBuilt();
-    return Budget.run(purpose, work);
-  }
-
-  /** It is called within the budget's work, so that whoever waits for a turn holds no tree. */
-  static JsonNode parseSource(byte[] source) {
-    Budget.current().holdTree(source.length);
-    return StrictJson.object(source, MappingParser.ERROR);
   }
 }

@@ -15,17 +15,19 @@ public final class TrialReading {
   public TrialReading(Schema edition, byte[] source, int mappingVersion, boolean isWrite) {
     var dynamic = new DynamicFields(edition);
     values =
-        edition.read(
-            source,
-            mappingVersion,
-            true,
-            Budget.For.LISTING,
-            ValueCollector::new,
-            (parent, name, value) -> {
-              if (isWrite || parent.dynamic() == Mapped.Dynamic.TRUE) {
-                dynamic.found(parent, name, value);
-              }
-            });
+        edition
+            .sources()
+            .read(
+                source,
+                mappingVersion,
+                true,
+                Budget.For.LISTING,
+                ValueCollector::new,
+                (parent, name, value) -> {
+                  if (isWrite || parent.dynamic() == Mapped.Dynamic.TRUE) {
+                    dynamic.found(parent, name, value);
+                  }
+                });
     unmapped = dynamic.inferred();
   }
 

@@ -85,7 +85,8 @@ class AnalysisLimitsTest {
 
     var onAServer =
         CompletableFuture.supplyAsync(
-            () -> schema.wordHashes(source, 0), Thread.ofPlatform().stackSize(200_000)::start);
+            () -> schema.sources().wordHashes(source, 0),
+            Thread.ofPlatform().stackSize(200_000)::start);
 
     assertThat(checked)
         .containsExactlyInAnyOrder(schema.keyOf("nurse"), schema.keyOf("city=Leeds"));
@@ -96,8 +97,8 @@ class AnalysisLimitsTest {
   void listingThatNeedsTooMuchStackIsRefused() {
     byte[] source = listing("<" + "x".repeat(1_000_000) + ">");
     assertRefused(() -> analysing(TAGS).check(source), "16 MiB of stack");
-    assertRefused(() -> analysing(TAGS).analyseStrictly(source, 0), "16 MiB of stack");
-    assertRefused(() -> analysing(TAGS).checkLeniently(source), "16 MiB of stack");
+    assertRefused(() -> analysing(TAGS).sources().analyseStrictly(source, 0), "16 MiB of stack");
+    assertRefused(() -> analysing(TAGS).sources().checkLeniently(source), "16 MiB of stack");
   }
 
   @ParameterizedTest
@@ -159,7 +160,7 @@ class AnalysisLimitsTest {
                 .formatted(pattern, filters));
 
     assertRefused(() -> Schema.define(body), limit);
-    Schema restored = Schema.parse(Schema.defineRestored(body));
+    Schema restored = Schema.parse(Definitions.defineRestored(body));
     assertThat(restored.check(listing("NURxSE")).words()).contains(restored.keyOf("nurse"));
   }
 
@@ -201,9 +202,9 @@ class AnalysisLimitsTest {
     Schema schema = analysing(replacing("char_filter", "[^ ]+@", " "));
     byte[] source = listing("nurse " + "x".repeat(12_000));
 
-    assertThat(schema.checkLeniently(source).words())
+    assertThat(schema.sources().checkLeniently(source).words())
         .contains(schema.keyOf("nurse"))
-        .isEqualTo(schema.wordHashes(source, 0));
+        .isEqualTo(schema.sources().wordHashes(source, 0));
   }
 
   @Test
@@ -257,9 +258,9 @@ class AnalysisLimitsTest {
     byte[] source = listing(picture(300_000));
     for (String analysis : new String[] {GRAMS, replacing("char_filter", "\\\\S+@\\\\S+", " ")}) {
       Schema schema = analysing(analysis);
-      long[] words = schema.wordHashes(source, 0);
+      long[] words = schema.sources().wordHashes(source, 0);
       assertThat(words).hasSizeLessThan(1_000_000).contains(schema.keyOf("city=Leeds"));
-      assertThat(schema.wordHashes(source, 0)).isEqualTo(words);
+      assertThat(schema.sources().wordHashes(source, 0)).isEqualTo(words);
     }
   }
 
@@ -275,7 +276,7 @@ class AnalysisLimitsTest {
     Schema schema = analysing(replacing("char_filter", "[^ ]+@", " "));
     byte[] source = listing("nurse " + "x".repeat(12_000));
     assertRefused(() -> schema.check(source), "steps");
-    assertThat(schema.wordHashes(source, 0)).contains(schema.keyOf("nurse"));
+    assertThat(schema.sources().wordHashes(source, 0)).contains(schema.keyOf("nurse"));
   }
 
   @Test
@@ -350,6 +351,6 @@ class AnalysisLimitsTest {
 
   private static Schema grown(Schema schema, int field) {
     byte[] mappings = bytes("{'properties':{'f" + field + "':{'type':'long'}}}");
-    return Schema.parse(schema.withMappings(StrictJson.object(mappings, "test"), 1));
+    return Schema.parse(schema.changed().withMappings(StrictJson.object(mappings, "test"), 1));
   }
 }

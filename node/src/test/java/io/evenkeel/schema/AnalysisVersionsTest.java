@@ -117,9 +117,10 @@ class AnalysisVersionsTest {
 
   @Test
   void nothingNewIsDefinedWhileANodeMayLackIt() {
-    assertThat(NEW.atFeatureLevel(16)).isEqualTo(STORED_BY_AN_EARLIER_RELEASE);
+    assertThat(NEW.changed().atFeatureLevel(16)).isEqualTo(STORED_BY_AN_EARLIER_RELEASE);
     assertThat(Editions.begin(OLD, json("{}"), 2, 0, 16)).doesNotContain(Schema.ANALYSIS_VERSION);
-    assertThat(term(Schema.parse(NEW.atFeatureLevel(17)), "Waitresses")).isEqualTo("waitress");
+    assertThat(term(Schema.parse(NEW.changed().atFeatureLevel(17)), "Waitresses"))
+        .isEqualTo("waitress");
   }
 
   @Test

@@ -97,7 +97,8 @@ class EditionsTest {
         building.check(bytes("{'posted': '2027-01-01', 'places': {'floor': 3}}")).newFields();
 
     Schema switched =
-        ended(Schema.parse(building.withMappings(found, 6)), Redefinition.Outcome.SWITCHED);
+        ended(
+            Schema.parse(building.changed().withMappings(found, 6)), Redefinition.Outcome.SWITCHED);
 
     assertThat(switched.field("posted").type()).isInstanceOf(FieldType.Keyword.class);
     assertThat(switched.field("posted").since()).isZero();
@@ -119,11 +120,12 @@ class EditionsTest {
 
   @Test
   void aWriteMapsAFieldThatOnlyTheNextEditionTakes() {
-    Schema closed = Schema.parse(FIRST.withMappings(json("{'dynamic': false}"), 2));
+    Schema closed = Schema.parse(FIRST.changed().withMappings(json("{'dynamic': false}"), 2));
     Schema building = begun(closed, "{'mappings': {'dynamic': true}}");
     byte[] listing = bytes("{'floor': 3}");
 
-    Schema grown = Schema.parse(building.withDynamicFields(building.check(listing).newFields(), 6));
+    Schema grown =
+        Schema.parse(building.changed().withDynamicFields(building.check(listing).newFields(), 6));
 
     assertThat(grown.has("floor")).isFalse();
     assertThat(grown.next().has("floor")).isTrue();
@@ -139,7 +141,8 @@ class EditionsTest {
 
     assertThat(begun(stated, "{'mappings': {'_meta': {'a': 1}}}").next()).isNotNull();
     assertThat(begun(rebuilt, ofQueries).next()).isNull();
-    assertThat(begun(Schema.parse(FIRST.withDynamicFields(town, 2)), ofQueries).next()).isNull();
+    assertThat(begun(Schema.parse(FIRST.changed().withDynamicFields(town, 2)), ofQueries).next())
+        .isNull();
   }
 
   @Test
@@ -159,7 +162,8 @@ class EditionsTest {
   @Test
   void aNewEditionReadsOldListingsByFieldsThatWereAddedAfterThem() {
     Schema grown =
-        Schema.parse(FIRST.withMappings(json("{'properties': {'n': {'type': 'long'}}}"), 2));
+        Schema.parse(
+            FIRST.changed().withMappings(json("{'properties': {'n': {'type': 'long'}}}"), 2));
 
     assertThat(grown.analyse(bytes("{'n': 1}"), 1).numbers()).isEmpty();
     assertThat(begun(grown, "{}").next().analyse(bytes("{'n': 1}"), 1).numbers()).hasSize(1);
@@ -250,7 +254,8 @@ class EditionsTest {
   }
 
   private static Schema after(Schema building, String listing) {
-    return Schema.parse(building.withDynamicFields(building.check(bytes(listing)).newFields(), 6));
+    return Schema.parse(
+        building.changed().withDynamicFields(building.check(bytes(listing)).newFields(), 6));
   }
 
   @Test

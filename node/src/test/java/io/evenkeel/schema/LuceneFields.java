@@ -36,7 +36,7 @@ public final class LuceneFields implements ValueSink {
 
   public static List<IndexableField> of(Schema schema, String id, byte[] source) {
     List<IndexableField> fields =
-        schema.read(source, Integer.MAX_VALUE, false, LuceneFields::new).fields;
+        schema.sources().read(source, Integer.MAX_VALUE, false, LuceneFields::new).fields;
     fields.add(new KeywordField(LuceneLayout.ID, id, Field.Store.NO));
     return fields;
   }

@@ -22,6 +22,7 @@ class RestatedFieldsTest {
   private static Schema restated(String first, String second) {
     return Schema.parse(
         defined(first)
+            .changed()
             .withMappings(StrictJson.object(mappings(second).getBytes(UTF_8), "test"), 2));
   }
 

@@ -35,7 +35,7 @@ class SchemaHeapTest {
     String name = "a".repeat(45_000);
     byte[] body = bytes("{'mappings':{'properties':{'%s':{'type':'text'}}}}".formatted(name));
     assertThatThrownBy(() -> Schema.define(body)).hasMessageContaining("1000 characters");
-    Schema schema = Schema.parse(Schema.defineRestored(body));
+    Schema schema = Schema.parse(Definitions.defineRestored(body));
     assertThat(schema.check(bytes("{'%s':'nurse','new':1}".formatted(name))).words()).hasSize(1);
   }
 

@@ -130,7 +130,7 @@ class SchemaTest {
     byte[] listing =
         bytes("{'a.b':3,'c':[1.5],'d':'2020-01','e':'2020','f':true,'g':{},'h':null,'i':[]}");
 
-    Schema grown = Schema.parse(empty.withMappings(empty.check(listing).newFields(), 1));
+    Schema grown = Schema.parse(empty.changed().withMappings(empty.check(listing).newFields(), 1));
 
     assertThat(grown.mappings())
         .isEqualTo(
@@ -150,13 +150,16 @@ class SchemaTest {
     JsonNode more =
         json(
             "{'properties':{'a':{'type':'text','fields':{'n':{'type':'long'}}},'b':{'type':'long'},'c.d':{'type':'long'}}}");
-    Schema second = Schema.parse(first.withMappings(more, 2));
+    Schema second = Schema.parse(first.changed().withMappings(more, 2));
 
     assertThat(second.analyse(listing, 1).tokens())
         .extracting(FieldTokens::field)
         .containsExactly("a");
-    assertThat(second.wordHashes(listing, 1)).isEqualTo(first.check(listing).words());
-    assertThat(Schema.parse(second.withMappings(more, 3)).analyse(bytes("{'b':1}"), 2).numbers())
+    assertThat(second.sources().wordHashes(listing, 1)).isEqualTo(first.check(listing).words());
+    assertThat(
+            Schema.parse(second.changed().withMappings(more, 3))
+                .analyse(bytes("{'b':1}"), 2)
+                .numbers())
         .hasSize(1);
   }
 
@@ -164,22 +167,26 @@ class SchemaTest {
   void onlySettingsThatChangeNothingCanBeUpdated() {
     Schema first = define("{'settings':{'refresh_interval':'1s'}}");
     String second =
-        first.withSettings(json("{'index':{'refresh_interval':null,'number_of_replicas':2}}"));
+        first
+            .changed()
+            .withSettings(json("{'index':{'refresh_interval':null,'number_of_replicas':2}}"));
 
     assertThat(Schema.parse(second).settings()).isEqualTo(json("{'number_of_replicas':'2'}"));
     assertRefused(
-        () -> first.withSettings(json("{'analysis.analyzer.a.type':'simple'}")), "cannot change");
+        () -> first.changed().withSettings(json("{'analysis.analyzer.a.type':'simple'}")),
+        "cannot change");
   }
 
   @Test
   void aMappedFieldCannotChange() {
     assertRefused(
-        () -> JOBS.withMappings(json("{'properties':{'city':{'type':'text'}}}"), 2),
+        () -> JOBS.changed().withMappings(json("{'properties':{'city':{'type':'text'}}}"), 2),
         "[keyword] to [text]");
     assertRefused(
         () ->
-            JOBS.withMappings(
-                json("{'properties':{'title':{'type':'text','analyzer':'jobs'}}}"), 2),
+            JOBS.changed()
+                .withMappings(
+                    json("{'properties':{'title':{'type':'text','analyzer':'jobs'}}}"), 2),
         "[analyzer]");
   }
 
@@ -257,9 +264,10 @@ class SchemaTest {
     assertRefused(() -> define("{" + body), "[");
 
     String stored = json("{'format':1," + body).toString();
-    for (String definition : List.of(stored, Schema.defineRestored(bytes("{" + body)))) {
+    for (String definition : List.of(stored, Definitions.defineRestored(bytes("{" + body)))) {
       Schema schema = Schema.parse(definition);
-      assertThat(schema.wordHashes(bytes("{'t':'rn'}"), 0)).containsExactly(schema.keyOf("nurse"));
+      assertThat(schema.sources().wordHashes(bytes("{'t':'rn'}"), 0))
+          .containsExactly(schema.keyOf("nurse"));
     }
   }
 
@@ -289,6 +297,6 @@ class SchemaTest {
 
     assertRefused(() -> schema.check(listing), "failed to parse date");
 
-    assertThat(schema.wordHashes(listing, 0)).containsExactly(schema.keyOf("nurse"));
+    assertThat(schema.sources().wordHashes(listing, 0)).containsExactly(schema.keyOf("nurse"));
   }
 }

@@ -20,7 +20,7 @@ class StoredDefinitionsTest {
   void lenientMayHaveACapital() {
     String body = synonyms("'rn, nurse'", "'lenient':'False'");
     assertThat(stored(body).problem()).isNull();
-    assertThat(Schema.defineRestored(bytes(body))).contains("\"lenient\":\"false\"");
+    assertThat(Definitions.defineRestored(bytes(body))).contains("\"lenient\":\"false\"");
   }
 
   @ParameterizedTest
@@ -37,15 +37,16 @@ class StoredDefinitionsTest {
   @Test
   void aNullValueThatNoLongerFitsRefusesOnlyNulls() {
     String body = dated("yyyy-MM-dd HH:mm z", "1970-01-01 12:00 IST");
-    Schema schema = Schema.parse(Schema.defineRestored(bytes(body)));
+    Schema schema = Schema.parse(Definitions.defineRestored(bytes(body)));
     assertThat(schema.isFlawed()).isTrue();
     assertThatThrownBy(() -> schema.check(bytes("{'at':null}"))).hasMessageContaining("IST");
     var added = schema.check(bytes("{'at':'2020-01-01 12:00 UTC','pay':1}")).newFields();
-    assertThat(Schema.parse(schema.withMappings(added, 2)).has("pay")).isTrue();
+    assertThat(Schema.parse(schema.changed().withMappings(added, 2)).has("pay")).isTrue();
 
     var unfit =
         StrictJson.object(bytes("{'properties':{'n':{'type':'long','null_value':'x'}}}"), "");
-    assertThatThrownBy(() -> schema.withMappings(unfit, 2)).hasMessageContaining("mapping of n");
+    assertThatThrownBy(() -> schema.changed().withMappings(unfit, 2))
+        .hasMessageContaining("mapping of n");
   }
 
   @Test

@@ -7,8 +7,6 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.schema.Schema;
-import io.evenkeel.schema.WordKeys;
-import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -96,7 +94,8 @@ final class IndexTally implements GroupTally {
       long seenAt = (long) Long.BYTES * number;
       if (counts.add(group, number, (int) seen.getLong(seenAt))) {
         Field field = fields.get(met.getInt(at + Integer.BYTES));
-        BytesRef spelling = field.words.spell(termOf(field, met.getInt(at + 2 * Integer.BYTES)), word);
+        BytesRef spelling =
+            field.words.spell(termOf(field, met.getInt(at + 2 * Integer.BYTES)), word);
         counts.name(number, Arrays.copyOf(spelling.bytes, spelling.length));
       }
       seen.setLong(seenAt, 0);

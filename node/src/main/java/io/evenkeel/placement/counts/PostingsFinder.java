@@ -21,7 +21,6 @@ import io.evenkeel.placement.steering.CountedEdition;
 import io.evenkeel.placement.steering.ServedWord;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.Schema;
-import io.evenkeel.schema.WordKeys;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -155,11 +154,13 @@ final class PostingsFinder implements WordFinder {
   private static void lookUp(FieldWords field, LongIntHashMap numbers) {
     var word = new BytesRefBuilder();
     long[] key = {0};
-    field.terms().findAll(
-        term -> {
-          key[0] = field.keyOf(term, word);
-          return numbers.containsKey(key[0]);
-        },
-        number -> numbers.put(key[0], number));
+    field
+        .terms()
+        .findAll(
+            term -> {
+              key[0] = field.keyOf(term, word);
+              return numbers.containsKey(key[0]);
+            },
+            number -> numbers.put(key[0], number));
   }
 }

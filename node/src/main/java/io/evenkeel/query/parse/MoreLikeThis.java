@@ -175,7 +175,8 @@ final class MoreLikeThis {
     Set<String> paths = Set.copyOf(Lists.map(fields, Mapped.Leaf::path));
     for (byte[] source : sources) {
       Budget.current().step(source.length / BYTES_PER_STEP);
-      Map<String, List<String>> strings = context.schema().strings(source, paths::contains);
+      Map<String, List<String>> strings =
+          context.schema().sources().strings(source, paths::contains);
       for (Mapped.Leaf field : fields) {
         countTerms(
             field,

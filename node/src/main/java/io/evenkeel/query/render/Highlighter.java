@@ -110,7 +110,8 @@ public final class Highlighter {
 
   /** The fragments of each field that has any. */
   public Map<String, List<String>> highlight(byte[] source) throws IOException {
-    Map<String, List<String>> strings = schema.strings(sources.apply(source), targets::containsKey);
+    Map<String, List<String>> strings =
+        schema.sources().strings(sources.apply(source), targets::containsKey);
     var characters = new AtomicLong();
     LongConsumer room =
         more -> {

@@ -385,7 +385,7 @@ final class PendingAction {
     if (schema.next() != null) {
       throw ApiException.badRequest("the index is being redefined; restore into it afterwards");
     }
-    return schema.checkLeniently(source);
+    return schema.sources().checkLeniently(source);
   }
 
   /** Ends the job, unless it is an update that lost a race and may start again. */

@@ -151,7 +151,7 @@ public final class Admin {
     }
     redefine(
         selectLatest(request),
-        index -> index.schema().withSettings(settings),
+        index -> index.schema().changed().withSettings(settings),
         name -> Wishes.toSet(name, settings),
         request);
     return RestResponse.ok(acknowledged());

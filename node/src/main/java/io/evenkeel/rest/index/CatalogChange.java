@@ -56,8 +56,11 @@ final class CatalogChange {
       throw before.absent(name);
     }
     checkFilters(name, schema, ownAliases);
-    Schema shared = Schema.parse(schema.atFeatureLevel(featureLevel));
-    String definition = Schema.parse(shared.inWordSpace(freeWordSpace())).withAliases(ownAliases);
+    Schema shared = Schema.parse(schema.changed().atFeatureLevel(featureLevel));
+    String definition =
+        Schema.parse(shared.changed().inWordSpace(freeWordSpace()))
+            .changed()
+            .withAliases(ownAliases);
     created = new Command.ChangeIndexes.NewIndex(name, definition, nowMillis);
     aliases.put(name, ownAliases);
   }
@@ -130,7 +133,8 @@ final class CatalogChange {
     if (UnreadableIndexes.includes(index) && !next.equals(index.schema().aliases())) {
       throw UnreadableIndexes.refusal(index);
     }
-    String definition = schemas.getOrDefault(index.id(), index.schema()).withAliases(next);
+    String definition =
+        schemas.getOrDefault(index.id(), index.schema()).changed().withAliases(next);
     Proposals.checkLengths(Stream.of(definition)); // Before the next index's takes more memory.
     return touched.stream().anyMatch(alias -> takesWritesFrom(index, alias))
         ? definition

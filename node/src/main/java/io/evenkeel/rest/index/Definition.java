@@ -3,6 +3,7 @@ package io.evenkeel.rest.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.schema.Definitions;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Surrogates;
 
@@ -14,6 +15,6 @@ record Definition(Schema schema, ObjectNode aliases) {
         Surrogates.escaped(request.deepCopy().without("aliases").toString()).getBytes(UTF_8);
     ObjectNode aliases = AliasChange.ofNewIndex(request.get("aliases"));
     return new Definition(
-        Schema.parse(restored ? Schema.defineRestored(rest) : Schema.define(rest)), aliases);
+        Schema.parse(restored ? Definitions.defineRestored(rest) : Schema.define(rest)), aliases);
   }
 }

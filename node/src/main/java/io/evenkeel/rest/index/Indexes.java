@@ -434,7 +434,7 @@ public final class Indexes {
   public void proposeMappings(OpenIndex index, JsonNode mappings, Permit permit) {
     propose(
         index,
-        index.schema().withDynamicFields(mappings, index.info().mappingVersion() + 1),
+        index.schema().changed().withDynamicFields(mappings, index.info().mappingVersion() + 1),
         Intent.none(),
         permit);
   }

@@ -63,6 +63,6 @@ public record OpenIndex(
 
   /** The next definition, with more mappings. */
   String withMappings(JsonNode mappings) {
-    return schema.withMappings(mappings, info.mappingVersion() + 1);
+    return schema.changed().withMappings(mappings, info.mappingVersion() + 1);
   }
 }

@@ -15,6 +15,7 @@ import io.evenkeel.map.Intent;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.schema.Definitions;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Surrogates;
 import java.util.ArrayList;
@@ -125,7 +126,7 @@ public record RestoredIndexes(Indexes indexes) implements RestoreTargets {
                 plan.definition().deepCopy().retain("settings", "mappings").toString());
         Schema schema =
             noted(
-                Schema.parse(Schema.defineRestored(body.getBytes(UTF_8))),
+                Schema.parse(Definitions.defineRestored(body.getBytes(UTF_8))),
                 plan.note().with(plans.size(), null));
         indexes.change(
             Intent.ofNow(Wishes.toCreate(plan.name(), Json.object())),
@@ -154,7 +155,7 @@ public record RestoredIndexes(Indexes indexes) implements RestoreTargets {
           change.restoresAliases();
           for (OpenIndex index : current(filled, change.before())) {
             if (!index.isWhole()) { // Or else an earlier try has opened it.
-              change.redefine(index, Schema.parse(index.schema().withRestore(null)));
+              change.redefine(index, Schema.parse(index.schema().changed().withRestore(null)));
               RestoreNote note = noteOf(index);
               note.aliases()
                   .forEach(alias -> give(alias, sharers.apply(note, alias), index, change));
@@ -207,6 +208,6 @@ public record RestoredIndexes(Indexes indexes) implements RestoreTargets {
   }
 
   private static Schema noted(Schema schema, RestoreNote note) {
-    return Schema.parse(schema.withRestore(Json.MAPPER.valueToTree(note)));
+    return Schema.parse(schema.changed().withRestore(Json.MAPPER.valueToTree(note)));
   }
 }

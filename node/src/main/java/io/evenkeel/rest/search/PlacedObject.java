@@ -27,7 +27,7 @@ record PlacedObject(List<String> levels, List<Integer> offsets, NestedObject obj
     return new PlacedObject(
         List.of(),
         List.of(),
-        schema.nestedObjects(requireNonNull(listing.source()), listing.mappingVersion()));
+        schema.sources().nestedObjects(requireNonNull(listing.source()), listing.mappingVersion()));
   }
 
   /** The objects at the last of some levels that lie within this one, in order. */

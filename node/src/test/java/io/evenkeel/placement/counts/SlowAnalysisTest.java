@@ -69,7 +69,7 @@ class SlowAnalysisTest extends CountingServer {
 
   @Test
   void anIndexWhoseAnalysisStandsStillHoldsUpNeitherAnotherNorTheBank() {
-    String definition = Schema.parse(DEFINITION).inWordSpace(1);
+    String definition = Schema.parse(DEFINITION).changed().inWordSpace(1);
     Schema other = Schema.parse(definition);
     var created = new Command.ChangeIndexes.NewIndex("other", definition, 0);
     maps.apply(new Command.ChangeIndexes(2, Map.of(indexId(), 1), created, Map.of(), List.of()));

@@ -291,11 +291,17 @@ class MovedAliasTest {
               schema ->
                   switch (kind) {
                     case "alias" ->
-                        schema.withAliases(schema.aliases().set("board" + n, Json.object()));
+                        schema
+                            .changed()
+                            .withAliases(schema.aliases().set("board" + n, Json.object()));
                     case "_meta" ->
-                        schema.withMappings(
-                            Json.object().set("_meta", Json.object().put("n", n)), 0);
-                    default -> schema.withSettings(Json.object().put("refresh_interval", n + "s"));
+                        schema
+                            .changed()
+                            .withMappings(Json.object().set("_meta", Json.object().put("n", n)), 0);
+                    default ->
+                        schema
+                            .changed()
+                            .withSettings(Json.object().put("refresh_interval", n + "s"));
                   });
         });
 

@@ -116,7 +116,8 @@ final class PlayedCluster {
   }
 
   void createIndexUnseen(String name, String aliases) {
-    String definition = Schema.parse(Schema.define(new byte[0])).withAliases(json(aliases));
+    String definition =
+        Schema.parse(Schema.define(new byte[0])).changed().withAliases(json(aliases));
     coordinator.apply(
         new Command.ChangeIndexes(
             name.hashCode(),
@@ -129,7 +130,7 @@ final class PlayedCluster {
   /** The router does not hear of it. */
   void setAliases(String name, String aliases) {
     IndexInfo index = index(name);
-    String definition = Schema.parse(index.definition()).withAliases(json(aliases));
+    String definition = Schema.parse(index.definition()).changed().withAliases(json(aliases));
     coordinator.apply(new Command.UpdateIndex(index.id(), index.mappingVersion(), definition));
   }
 
@@ -148,7 +149,9 @@ final class PlayedCluster {
     IndexInfo index = index(name);
     ObjectNode mappings = json("{\"properties\": {\"%s\": {\"type\": \"long\"}}}".formatted(field));
     String definition =
-        Schema.parse(index.definition()).withDynamicFields(mappings, index.mappingVersion() + 1);
+        Schema.parse(index.definition())
+            .changed()
+            .withDynamicFields(mappings, index.mappingVersion() + 1);
     coordinator.apply(new Command.UpdateIndex(index.id(), index.mappingVersion(), definition));
   }
 
@@ -184,7 +187,7 @@ final class PlayedCluster {
 
   /** In one version. The router does not hear of it. */
   void swap(String deleted, String heir, String aliases) {
-    String definition = Schema.parse(index(heir).definition()).withAliases(json(aliases));
+    String definition = Schema.parse(index(heir).definition()).changed().withAliases(json(aliases));
     coordinator.apply(
         new Command.ChangeIndexes(
             0,

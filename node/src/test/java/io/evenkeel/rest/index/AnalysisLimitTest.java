@@ -36,7 +36,9 @@ class AnalysisLimitTest {
     return new Catalog(
         IntStream.range(0, which.length)
             .mapToObj(
-                n -> new IndexInfo(n + 1, "jobs" + n, HEAVY.get(which[n]).inWordSpace(n), 1, 0))
+                n ->
+                    new IndexInfo(
+                        n + 1, "jobs" + n, HEAVY.get(which[n]).changed().inWordSpace(n), 1, 0))
             .toList());
   }
 
