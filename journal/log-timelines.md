@@ -58,21 +58,43 @@ It then [looked just like old disks](bugs/copy-supplies-moments.md). But old dis
 
 One server is not enough, since a frozen one runs too, and takes no write. To have run at any time in the label's life is not enough to set it aside: a drill would then take the log from an original that had restarted a minute before.
 
+## What the repository alone shows
+
+We first held that no system could tell these two cases. Both arguments looked at one instant, and the runs part a round later.
+
+| Case | What tells it | So |
+|---|---|---|
+| [A third cluster restores before the original's next round](bugs/third-cluster-reads-a-copys-rounds.md) | A running original marks the copy's label in that round. A dead one never does. | The restore waits until the branches change, or 90 s have passed since the last round of an earlier label. That is the longest interval and a restore's usual patience. The interval itself is not in the repository. |
+| [A copy is made with its memory, and shares the label](bugs/copy-with-memory-shares-the-label.md) | Machines that were moved leave one series of rounds, and a copy leaves two. | A router's uuids count up from a random one, so its copy repeats them. A replay that reads a repeat gets a 409, and so does one that reads a round which was repeated within 90 s. The names keep their format. |
+
+Overlapping marks would not show the second, since a router that was paused writes such a round too.
+
 ## What no system can tell
 
-Each has a twin with the same disks, the same repository and the same clocks, in which the answer that we give is the right one.
+**A copy runs only while the original is down, and supplies the moments of that outage.** Take these steps:
 
-| Case | Its twin |
+1. Machines A stop. Their disks are copied to machines B, now or some time before.
+2. B starts, takes writes, ships them and stops.
+3. A starts on its own disks, and is asked for a moment of step 2.
+
+If B was a drill, its writes are wrong there. If B was the standby site, they are the only right answer, and [the manual promises it](../docs/snapshots.md#after-a-return-to-old-disks): A is a cluster on old disks. These are one run, with the same machines, bytes, clocks and requests. They differ only in what the operator meant B to be. So whatever refuses the first refuses the second. The same goes for `latest`, until A ships a write.
+
+| Tried | Why it fails |
 |---|---|
-| A copy runs only while the original is down, and supplies the moments of that outage | The machines were moved to the copy's disks on purpose, and later put back. Only one cluster ever ran, and its history is the one that was given up. |
-| A third cluster restores before the original's next round, and reads the copy's | The original died, and was started again from those disks. The repository is the same byte for byte, and a third cluster has nothing else. |
-| A copy is made with its servers' memory, and shares the label | The machines were moved while they ran. No byte of the copy differs from the original. At level 16 every copy shares the label. |
+| Record hosts, machine ids or inodes with each label | B's differ from A's in both. |
+| Have A leave a mark when it stops | It leaves the same mark in both, and none if it crashes. |
+| Refuse if A has a write from before B began, which B lacks | It would pass the open test, whose copy lacks one. But a standby's disks lag too: `aClusterThatRanOnOlderDisksMeanwhileSuppliesThoseMoments` runs those steps on one cluster, and needs the answer that the open test forbids. And it misses a copy of A's last disks. |
+| Let B ship only once an operator says that it is the cluster | B cannot tell that it is not A restarted, if the disks were copied block by block. So every restart would stop the log. |
+| Refuse all given-up moments unless the request asks for them | This is the one sound way, since it asks what was meant. It breaks the manual's recovery for every program that follows it, and the person who restores need not know that a drill ran. Giving B its own repository says the same thing, when it is known. |
+
+An original that is cut off from the repository for over 90 s is, to a third cluster, one that is down.
 
 ## Cost
 
 - Each round lists `branches/`, and adds one entry to the coordinators' log.
 - Each round sends every server two small messages, and each server syncs one batch, with a row for each of its groups. The round waits for a member of each group that knows the last file, and for two syncs. This was not measured on many machines.
-- A snapshot lists the log twice, and a restore to a moment once more.
+- A snapshot lists the log twice, and a restore to a moment twice more.
+- Another cluster's restore to a moment waits up to 90 s if the source has restarted that recently.
 - After a return, the log waits for one scan of the logged indexes. Moments until its end are refused.
 
 ## Limits
@@ -80,4 +102,5 @@ Each has a twin with the same disks, the same repository and the same clocks, in
 - Disks from before the log was turned on, or from `2e4dda70`, do not prove that they dated their writes. If they lack writes, `latest` is then refused until the next write, and the error names the end of the given-up branch.
 - A snapshot that begins while no server answers takes the last branch. If the disks turn out to be old, it fails and says so.
 - If every copy of some group that knew the newest file is lost or replaced, and the coordinators were down when it was written or the cluster was at feature level 16, a branch begins needlessly. The reply to `latest` names the period.
-- The cases under [What no system can tell](#what-no-system-can-tell).
+- The case under [What no system can tell](#what-no-system-can-tell).
+- A copy that has its servers' memory but not its router's [still shares the label](bugs/copy-with-memory-shares-the-label.md). At level 16 every copy does.

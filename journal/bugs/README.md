@@ -181,6 +181,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [A copy of a cluster supplied the original's moments](copy-supplies-moments.md) | Partly fixed |
+| [A copy with the cluster's memory mixed its rounds into the original's](copy-with-memory-shares-the-label.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
@@ -325,6 +326,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A stopped restore was reported as a success](stopped-restore-reports-success.md) | Fixed |
 | [An old snapshot stood in for an index that was rebuilt before an upgrade](successor-from-before-upgrade-is-hidden.md) | Fixed |
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
+| [A third cluster restored a copy's history while the original ran](third-cluster-reads-a-copys-rounds.md) | Fixed |
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
 | [Two machines forgot that their clocks had disagreed](two-clocks-forgotten-in-an-outage.md) | Fixed |
 | [Two running copies of a cluster took each other's log](two-copies-share-a-log.md) | Fixed |

@@ -38,6 +38,7 @@ final class LogTarget {
   /** The file of the round that the next one goes on from. */
   private @Nullable String lastRound;
 
+  private @Nullable String lastUuid;
   private Set<String> recordFiles = Set.of();
   private @Nullable Branches listedBranches;
   private @Nullable Branches joinedAmong;
@@ -133,8 +134,15 @@ final class LogTarget {
     store(archive, wantedOf(global), firstMillis);
     for (int i = 0; i < pieces.size(); i++) {
       turn.require();
-      lastRound = new Log(archive.blobs()).append(branch, firstMillis + i, pieces.get(i));
+      lastRound = new Log(archive.blobs()).append(nextUuid(), firstMillis + i, pieces.get(i));
     }
+  }
+
+  /** They count up from a random one, so a copy of this router's memory repeats them. */
+  private String nextUuid() {
+    lastUuid =
+        lastUuid != null && branch.labels(lastUuid) ? Branch.after(lastUuid) : branch.unique();
+    return lastUuid;
   }
 
   /** Stores whatever is new in the global state, at a time when no index has a round. */

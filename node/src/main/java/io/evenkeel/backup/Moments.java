@@ -41,9 +41,9 @@ import org.jspecify.annotations.Nullable;
 /** Brings a snapshot's indexes up to a later moment, from the repository's log. */
 public record Moments(SnapshotParts parts, RepositoryJob job) {
   /** How long after a round was due a restore still waits for it. */
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  private static final Duration PAUSE = Duration.ofMillis(250);
+  static final Duration PAUSE = Duration.ofMillis(250);
   private static final int MOST_STRETCHES_HELD = 500_000;
   private static final int MOST_STRETCHES_SENT = 20_000;
 
@@ -78,6 +78,7 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
       return new Found(asStored(indexes), List.of());
     }
     Archive archive = parts.archive(job.repository().writable());
+    new OtherWriters(parts, archive).awaitOriginal(snapshot(archive), client);
     Branches listed = Branches.in(archive.blobs());
     Found found = find(indexes, until, archive, client);
     // It may have read a round of a copy that started meanwhile.
@@ -162,6 +163,7 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
           : shortfall;
     }
     replays.all().forEach(Moments::refuseIfForgotten);
+    new OtherWriters(parts, archive).refuseIfRepeated(snapshot(archive), replays.lastRounds());
     if (Branches.in(archive.blobs()).isOf(snapshot(archive), map)) {
       new Branching(parts, archive).refuseIfShared(replays.lastRounds(), millis);
     }

@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class Shipping {
   private static final Logger LOG = LoggerFactory.getLogger(Shipping.class);
   private static final Duration TICK = Duration.ofMillis(100);
-  private static final Duration LONGEST_INTERVAL = Duration.ofMinutes(1);
+  static final Duration LONGEST_INTERVAL = Duration.ofMinutes(1);
   private static final Duration RETRY = Duration.ofSeconds(5);
   private static final Duration OVERDUE = Duration.ofSeconds(15);
 

@@ -79,6 +79,13 @@ public record Branch(
     return label + SnapshotId.unique().substring(label.length());
   }
 
+  /** The uuid that counts on from one of this branch, in the digits that no label has. */
+  public static String after(String uuid) {
+    long count = HexFormat.fromHexDigitsToLong(uuid.substring(LABEL_DIGITS));
+    return uuid.substring(0, LABEL_DIGITS)
+        + HexFormat.of().toHexDigits(count + 1, uuid.length() - LABEL_DIGITS);
+  }
+
   public boolean labels(String uuid) {
     return uuid.startsWith(label);
   }

@@ -181,7 +181,12 @@ public record Log(Blobs blobs) {
 
   /** Returns the round's file. */
   public String append(Branch branch, long roundMillis, Round round) {
-    String file = ROUNDS + digits(roundMillis) + "." + branch.unique() + ".round";
+    return append(branch.unique(), roundMillis, round);
+  }
+
+  /** The same, under a uuid of some branch. */
+  public String append(String uuid, long roundMillis, Round round) {
+    String file = ROUNDS + digits(roundMillis) + "." + uuid + ".round";
     ROUND.write(blobs, file, round);
     return file;
   }

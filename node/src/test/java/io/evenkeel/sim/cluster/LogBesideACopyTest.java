@@ -4,13 +4,18 @@ import static io.evenkeel.sim.cluster.BackupScript.play;
 import static io.evenkeel.sim.cluster.OldDisks.UNLOGGED;
 import static io.evenkeel.sim.cluster.OldDisks.copyDisks;
 import static io.evenkeel.sim.cluster.OldDisks.ids;
+import static io.evenkeel.sim.cluster.OldDisks.imagesOf;
 import static io.evenkeel.sim.cluster.OldDisks.whileStopped;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.http.Caller;
+import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
+import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
@@ -19,6 +24,8 @@ import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -247,6 +254,150 @@ class LogBesideACopyTest {
           run.pass(15);
 
           if (run.restore(moments.getFirst()).status() == 200) {
+            assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt())
+                .as("a moment of the original's")
+                .isEqualTo(2);
+          }
+        });
+  }
+
+  /**
+   * The twin of the test above. The disks that return and the repository have been through the
+   * same, but here the one cluster ran meanwhile, and the manual promises its moments.
+   */
+  @Test
+  void aClusterThatRanOnOlderDisksMeanwhileSuppliesThoseMoments() {
+    play(
+        run -> {
+          run.begin("1m");
+          run.pass(60);
+          Runnable older = imagesOf(run);
+          run.add(2);
+          var newest = new ArrayList<Runnable>();
+          whileStopped(
+              run,
+              () -> {
+                newest.add(imagesOf(run));
+                older.run();
+              });
+          long moment = run.cluster.whole.time.millis();
+          assertThat(run.send("GET", "/jobs/_doc/2", "").status()).isEqualTo(404);
+          run.pass(65);
+          assertThat(Branches.in(run.blobs()).all()).map(Branch::number).containsExactly(0, 0);
+          whileStopped(run, newest.getFirst());
+          run.pass(15);
+
+          run.ok("GET", "/jobs/_doc/2", "");
+          assertThat(ids(run, moment)).containsExactly(1);
+        });
+  }
+
+  /** The snapshot and the rounds are made to be another cluster's, so this one is the third. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aThirdClusterWaitsToSeeWhetherTheOriginalRuns(boolean runs) {
+    play(
+        run -> {
+          run.begin("1m");
+          run.pass(60);
+          var log = new Log(run.blobs());
+          Log.Part before = log.read(log.rounds().getLast()).parts().getFirst();
+          long moment = run.add(2);
+          run.pass(60);
+          Log.Part next = log.read(log.rounds().getLast()).parts().getFirst();
+          long now = run.cluster.whole.time.millis();
+          var originals = new Branch(1, 0, "0".repeat(12), 1, 0, 0);
+          originals.store(run.blobs());
+          IndexId index = giveSnapshotTo(run, originals);
+          Function<Log.Part, Log.Round> theirs =
+              part ->
+                  new Log.Round(List.of(new Log.Part(index, part.definition(), part.stretches())));
+          log.append(originals, now - 1, theirs.apply(before));
+          Branch later = originals.relabelled(0, now);
+          later.store(run.blobs());
+          log.append(later, now, theirs.apply(afterRestart(before, now)));
+
+          Supplier<Answer> reply =
+              run.send(
+                  0,
+                  Caller.LOCAL,
+                  "POST %s/theirs/_restore?wait_for_completion %s"
+                      .formatted(
+                          SnapshotRun.REPOSITORY,
+                          "{'rename_pattern': '.+', 'rename_replacement': 'copy', 'until': '%d'}"
+                              .formatted(moment)));
+          run.pass(55);
+          if (runs) {
+            later.setAside(run.blobs());
+            log.append(originals, run.cluster.whole.time.millis(), theirs.apply(next));
+          }
+
+          assertThat(reply.get().status()).as("%s", reply.get()).isEqualTo(200);
+          assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt())
+              .isEqualTo(runs ? 2 : 1);
+        });
+  }
+
+  /** Stores the first snapshot again as [theirs], and returns its index. */
+  private static IndexId giveSnapshotTo(BackupScript run, Branch label) {
+    var archive = new Archive(run.blobs());
+    Archive.Snapshot own = archive.read(archive.ids()).getFirst();
+    Manifest.Index stored = archive.manifest(own.id()).indexes().getFirst();
+    var index = new IndexId("jobs", stored.id().number(), 1);
+    var id = new SnapshotId("theirs", label.unique());
+    var manifest =
+        new Manifest(
+            List.of(new Manifest.Index(index, stored.definition(), stored.pieces())), List.of());
+    archive.begin(
+        id,
+        new Archive.Start(
+            own.startMillis(), List.of(index), false, "{}", own.start().ranges(), List.of()));
+    archive.finish(id, archive.store(id, manifest, Map.of(), own.end().millis()));
+    return index;
+  }
+
+  /** The copy's router has the original's memory, and so names its round as that one will. */
+  @Test
+  void aRoundOfACopyWithTheClustersMemoryIsRefused() {
+    play(
+        run -> {
+          run.begin("1m");
+          long before = run.add(2);
+          run.pass(60);
+          long moment = run.add(3);
+          var log = new Log(run.blobs());
+          String last = log.rounds().getLast();
+          long now = run.cluster.whole.time.millis();
+          log.append(
+              Branch.after(Log.uuidOf(last)),
+              now,
+              new Log.Round(List.of(afterRestart(log.read(last).parts().getFirst(), now))));
+          run.pass(65);
+
+          assertThat(run.restore(moment).toString()).contains("status=409", "its memory");
+          assertThat(run.restore("latest").toString()).contains("status=409", "its memory");
+          assertThat(ids(run, before)).containsExactly(1, 2);
+          run.restartRouters(_ -> {});
+          run.pass(130);
+          run.ok("DELETE", SnapshotRun.REPOSITORY + "/s", "");
+          run.snapshot();
+          assertThat(ids(run, run.add(4))).containsExactly(1, 2, 3, 4);
+        });
+  }
+
+  /** Its servers pass for the label's writers, and its router draws a uuid of its own. */
+  @Test
+  @KnownBug(value = "copy-with-memory-shares-the-label", failsAt = "a moment of the original's")
+  void aCopyWithOnlyItsServersMemoryHidesNoWrite() {
+    play(
+        run -> {
+          run.begin("1m");
+          run.pass(60);
+          long moment = run.add(2);
+          addRound(run, Branches.in(run.blobs()).all().getFirst());
+          run.pass(65);
+
+          if (run.restore(moment).status() == 200) {
             assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt())
                 .as("a moment of the original's")
                 .isEqualTo(2);
