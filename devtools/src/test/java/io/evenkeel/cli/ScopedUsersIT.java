@@ -2,7 +2,9 @@ package io.evenkeel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.http.Credentials;
 import io.evenkeel.launch.SettingsFolder;
 import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.Launcher;
@@ -13,6 +15,7 @@ import io.evenkeel.tools.client.Request;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +62,9 @@ class ScopedUsersIT {
             .hasToString("[{\"by\":\"acme\"}]");
         assertThat(acme.send(Request.get("/metrics")).status()).isEqualTo(403);
         assertThat(acme.send(Request.delete("/jobs/_doc/2")).status()).isEqualTo(403);
+        acme.send(Request.post("/_bulk", "{\"delete\": {\"_index\": \"b\", \"_id\": \"1\"}}\n"));
+        acme.send(Request.post("/g/_mget", "{\"ids\": [\"1\"]}"));
+        acme.send(Request.post("/_msearch", "{\"index\": \"s\"}\n{}\n"));
         acme.send(Request.post("/jobs/_delete_by_query", "{\"query\": {\"match_all\": {}}}"))
             .orThrow();
         cluster.send("GET", "/jobs/_doc/2", "").orThrow();
@@ -69,8 +75,58 @@ class ScopedUsersIT {
           .containsPattern("\"ended\",\"user\":\"admin\".*PUT /jobs\",\"status\":200")
           .containsPattern("\"refused\",\"user\":\"acme\".*127.0.0.1.*GET /metrics")
           .containsPattern("\"refused\",\"user\":\"acme\".*the id \\[2]")
+          .containsPattern("\"refused\".*127.0.0.1.*DELETE /jobs/_doc/2")
+          .containsPattern("\"refused\".*127.0.0.1.*POST /_bulk.*use \\[b]")
+          .containsPattern("\"refused\".*127.0.0.1.*POST /g/_mget.*use \\[g]")
+          .containsPattern("\"refused\".*127.0.0.1.*POST /_msearch.*use \\[s]")
           .containsPattern("\"began\",\"user\":\"acme\".*_delete_by_query.*match_all")
           .containsPattern("\"refused\",\"user\":\"-\".*\"status\":401");
+    }
+  }
+
+  @Test
+  void aTaskEndsWithItsPasswordOrItsScopeAndWithNoOthers() throws Exception {
+    try (TestCluster cluster = TestCluster.start(3, 1, ClusterConfig.Placement.TWO_CHOICE, true)) {
+      SettingsFolder settings = cluster.local().settings();
+      var tasks = new HashMap<String, String>();
+      for (String user : List.of("removed", "narrowed", "retired", "rotated")) {
+        for (int id = 0; id < 3; id++) {
+          cluster.send("PUT", "/" + user + "/_doc/" + id, "{}").orThrow();
+        }
+        Launcher.succeed(
+            "user", "add", user, "--role", "write", "--indexes", user + "*", "--dir", settings.dir());
+        var endpoint =
+            Endpoint.of(
+                List.of(cluster.url()),
+                cluster.local().admin().credentials(user),
+                settings.authority());
+        try (var client = new ClusterClient(endpoint)) {
+          awaitStatus(client, 200);
+          String url =
+              "/%s/_delete_by_query?wait_for_completion=false&scroll_size=1&requests_per_second=0.001";
+          var slowly = Request.post(url.formatted(user), "{\"query\": {\"match_all\": {}}}");
+          tasks.put(user, "/_tasks/" + client.send(slowly).json().get("task").asText());
+        }
+      }
+
+      Launcher.succeed("user", "rotate", "rotated", "--dir", settings.dir());
+      Launcher.succeed("user", "rotate", "retired", "--dir", settings.dir());
+      Launcher.succeed("user", "retire", "retired", "--dir", settings.dir());
+      Launcher.succeed("user", "remove", "removed", "--dir", settings.dir());
+      Path scoped = Credentials.scopedBeside(settings.users());
+      Files.writeString(scoped, Files.readString(scoped).replace("narrowed*", "narrowed-*"));
+
+      for (String user : List.of("removed", "narrowed", "retired")) {
+        JsonNode task = cluster.send("GET", tasks.get(user) + "?wait_for_completion", "").json();
+        assertThat(task.at("/response/failures/0/cause/type").asText())
+            .as("%s", task)
+            .isEqualTo("security_exception");
+        cluster.send("GET", "/" + user + "/_doc/1", "").orThrow();
+      }
+      assertThat(cluster.send("GET", tasks.get("rotated"), "").json().get("completed"))
+          .hasToString("false");
+      assertThat(Files.readString(cluster.local().node("router-0").log()))
+          .containsPattern("\"refused\",\"user\":\"removed\".*127.0.0.1.*_delete_by_query");
     }
   }
 

@@ -3,6 +3,7 @@ package io.evenkeel.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.evenkeel.certs.Authority;
 import io.evenkeel.net.ClientTls;
@@ -11,12 +12,15 @@ import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Wait;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,6 +124,88 @@ class HttpsTest {
 
       assertThat(new String(tls.getInputStream().readAllBytes(), US_ASCII))
           .containsSubsequence("HTTP/1.1 200", "yes", "HTTP/1.1 401", "HTTP/1.1 401");
+    }
+  }
+
+  @Test
+  void aRequestEndsWithItsPassword() throws Exception {
+    var login = Credentials.Login.random("leaver", Role.WRITE, null);
+    Credentials.read(files.credentials()).with(login).write(files.credentials());
+    var waiting = new CompletableFuture<RestResponse>();
+    var begun = new CompletableFuture<Boolean>();
+    var written = new AtomicBoolean();
+    List<Route> routes =
+        List.of(
+            Route.immediate("ping", Role.READ, _ -> RestResponse.text(200, "")).on("GET", "/_ping"),
+            Route.of(
+                    "wait",
+                    Role.READ,
+                    _ -> {
+                      begun.complete(true);
+                      return waiting;
+                    })
+                .on("GET", "/_wait"),
+            Route.immediate(
+                    "write", Role.WRITE, _ -> RestResponse.text(200, "" + written.getAndSet(true)))
+                .on("POST", "/_write")
+                .body(10));
+    try (var server =
+            HttpServer.start(
+                new HttpSettings("127.0.0.1", 0, files),
+                routes,
+                Runnable::run,
+                MemoryBudget.ofHeap(),
+                new Departure(Clock.SYSTEM));
+        Socket reader = send(server, login, "GET /_wait", "");
+        Socket writer =
+            send(server, login, "POST /_write", "Content-Type: application/json\r\nContent-Length: 2\r\nExpect: 100-continue\r\n")) {
+      begun.join();
+      assertThat(new String(writer.getInputStream().readNBytes(12), US_ASCII)).endsWith("100");
+
+      Credentials.read(files.credentials()).without("leaver").write(files.credentials());
+      assertThat(Wait.until(Duration.ofSeconds(20), () -> isRefused(server, login))).isTrue();
+      writer.getOutputStream().write("{}".getBytes(US_ASCII));
+      waiting.complete(RestResponse.text(200, "news"));
+
+      assertSoftly(
+          softly -> {
+            softly.assertThat(replyOn(writer)).contains("HTTP/1.1 401");
+            softly.assertThat(written).isFalse();
+            softly.assertThat(replyOn(reader)).contains("HTTP/1.1 401").doesNotContain("news");
+          });
+    }
+  }
+
+  private boolean isRefused(HttpServer server, Credentials.Login login) {
+    try (Socket tls = send(server, login, "GET /_ping", "")) {
+      return replyOn(tls).contains("HTTP/1.1 401");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Socket send(HttpServer server, Credentials.Login login, String request, String headers)
+      throws IOException {
+    Socket tls =
+        Trust.only(dir.resolve("ca.pem"))
+            .getSocketFactory()
+            .createSocket("localhost", server.port());
+    String proof =
+        Base64.getEncoder()
+            .encodeToString((login.user() + ":" + login.password()).getBytes(US_ASCII));
+    tls.getOutputStream()
+        .write(
+            "%s HTTP/1.1\r\nAuthorization: Basic %s\r\nConnection: close\r\n%s\r\n"
+                .formatted(request, proof, headers)
+                .getBytes(US_ASCII));
+    return tls;
+  }
+
+  private static String replyOn(Socket tls) {
+    try {
+      return new String(tls.getInputStream().readAllBytes(), US_ASCII);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

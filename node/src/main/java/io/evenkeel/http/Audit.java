@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param from the client's address
  */
-record Audit(String user, String from, String method, String url) {
+public record Audit(String user, String from, String method, String url) {
   private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
   private static final int MOST_CHARS = 2000;
 
@@ -28,21 +28,13 @@ record Audit(String user, String from, String method, String url) {
   private static final Cache<String, Refusals> REFUSALS =
       Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
 
-  /** A 403 that may end only a part of its request, such as an item of a bulk. */
+  /** One that may end only a part of its request, or many. It is logged once. */
   static final class Refusal extends ApiException {
     private static final long serialVersionUID = 1;
-    private final String user;
     private final AtomicBoolean logged = new AtomicBoolean();
 
-    Refusal(String user, String reason) {
-      super(403, "security_exception", reason);
-      this.user = user;
-    }
-
-    void log() {
-      if (logged.compareAndSet(false, true)) {
-        logRefusal(user, Json.object().put("event", "refused").put("user", user), this);
-      }
+    Refusal(int status, String reason) {
+      super(status, "security_exception", reason);
     }
   }
 
@@ -82,21 +74,23 @@ record Audit(String user, String from, String method, String url) {
     LOG.info("{}", line("ended").put("status", status));
   }
 
-  static boolean isRefusal(ApiException error) {
-    return error.status() == 401 || error.status() == 403;
-  }
-
-  void refused(ApiException error) {
-    if (error instanceof Refusal refusal) {
-      refusal.logged.set(true);
+  /**
+   * Logs the error if it is a 401 or 403, and returns it. A handler need call this only for one that
+   * ends a part of its request, such as an item of a bulk.
+   */
+  public ApiException noted(ApiException error) {
+    if (error instanceof Refusal refusal
+        ? refusal.logged.compareAndSet(false, true)
+        : error.status() == 401 || error.status() == 403) {
+      logRefusal(error);
     }
-    logRefusal(user, line("refused"), error);
+    return error;
   }
 
-  private static void logRefusal(String user, ObjectNode line, ApiException error) {
+  private void logRefusal(ApiException error) {
     long omitted = REFUSALS.get(user, _ -> new Refusals()).count();
     if (omitted >= 0) {
-      line.put("status", error.status()).put("reason", cut(error.reason()));
+      ObjectNode line = line("refused").put("status", error.status()).put("reason", cut(error.reason()));
       LOG.info("{}", omitted == 0 ? line : line.put("omitted_before", omitted));
     }
   }

@@ -1,5 +1,7 @@
 package io.evenkeel.http;
 
+import io.evenkeel.wire.Hashes;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +19,18 @@ public record Caller(String user, Role role, @Nullable Scope scope) {
   /** Any client of a router that has no credentials. */
   public static final Caller LOCAL = new Caller(NOBODY, Role.ADMIN, null);
 
-  /** How its tasks' descriptions begin. It sees only the tasks that begin so. */
+  private static final Pattern SCOPE_IN_MARK = Pattern.compile("^(\\[.*?)#\\p{XDigit}{16}] ");
+
+  /**
+   * How its tasks' descriptions begin. It sees only the tasks that begin so, and thus none that it
+   * began under another scope.
+   */
   public String taskMark() {
-    return scope == null ? "" : "[" + user + "] ";
+    return scope == null ? "" : "[%s#%016x] ".formatted(user, Hashes.of(scope.toString()));
+  }
+
+  /** A task's description without its scope's hash, by which a user could guess its filter. */
+  public static String shown(String description) {
+    return SCOPE_IN_MARK.matcher(description).replaceFirst("$1] ");
   }
 }

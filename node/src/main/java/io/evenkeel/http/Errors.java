@@ -21,9 +21,6 @@ public final class Errors {
   /** What to tell the client about a failure. An unexpected one is logged and becomes a 500. */
   public static ApiException explain(Throwable failure) {
     Throwable cause = Futures.cause(failure);
-    if (cause instanceof Audit.Refusal refusal) {
-      refusal.log();
-    }
     if (cause instanceof ApiException api) {
       return api;
     }

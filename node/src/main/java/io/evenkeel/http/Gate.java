@@ -24,6 +24,7 @@ final class Gate {
   private @Nullable Credentials admittedBy;
   private @Nullable String admittedHeader;
   private Caller admitted = Caller.STRANGER;
+  private Key key = Key.NONE;
 
   Gate(@Nullable Supplier<Credentials> credentials, String client) {
     this.client = client;
@@ -44,10 +45,25 @@ final class Gate {
     Credentials users = credentials == null ? null : credentials.get();
     if (!proof.equals(admittedHeader) || users != admittedBy) {
       admitted = users == null ? onLoopback(proof) : proven(users, proof);
+      key = credentials == null ? Key.NONE : keyOf(admitted, proof, users, credentials);
       admittedBy = users;
       admittedHeader = proof;
     }
     return admitted;
+  }
+
+  /** That of the last request that was admitted. */
+  Key key() {
+    return key;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static Key keyOf(
+      Caller caller, String proof, @Nullable Credentials provenBy, Supplier<Credentials> latest) {
+    return () -> {
+      Credentials users = latest.get();
+      return users == provenBy || caller.equals(users.callerOf(proof));
+    };
   }
 
   /** Whether any request so far came from someone who is let in. */

@@ -67,6 +67,7 @@ final class HttpExchange {
   private final HttpMethod method;
   private final String uri;
   private Caller caller = Caller.STRANGER;
+  private Key key = Key.NONE;
   private String client = "";
   private Arrived arrived;
   private Phase phase = Phase.READING;
@@ -94,6 +95,7 @@ final class HttpExchange {
       client = gate.client();
       if (!routes.isProbe(head.uri())) {
         caller = gate.admit(head.headers());
+        key = gate.key();
         departure.admit();
       }
       accepted = accept(head, routes);
@@ -150,8 +152,7 @@ final class HttpExchange {
   void refuse(ApiException error) {
     if (phase == Phase.READING) {
       claim.release();
-      auditIfRefusal(error);
-      answer(renderer.render(error));
+      answer(renderer.render(audit().noted(error)));
     }
   }
 
@@ -159,10 +160,8 @@ final class HttpExchange {
     return new Audit(caller.user(), client, method.name(), uri);
   }
 
-  private void auditIfRefusal(Throwable failure) {
-    if (Futures.cause(failure) instanceof ApiException error && Audit.isRefusal(error)) {
-      audit().refused(error);
-    }
+  private Reply render(Throwable failure) {
+    return renderer.render(audit().noted(Errors.explain(failure)));
   }
 
   /** Runs the handler and renders its answer. {@code done} is called once, on any thread. */
@@ -186,8 +185,7 @@ final class HttpExchange {
         .whenComplete(
             (answer, failure) -> {
               if (failure != null) {
-                auditIfRefusal(failure);
-                done.accept(renderer.render(Errors.explain(failure)));
+                done.accept(render(failure));
               } else if (renderer.isQuick(answer)) {
                 threads.quick().execute(() -> done.accept(render(request, answer)));
               } else {
@@ -202,6 +200,7 @@ final class HttpExchange {
     if (request.route().isAudited()) {
       audit().began(request.route().auditsBody() ? body : null);
     }
+    key.require(); // A body can take long to come.
     if (request.route().isBlocking() && request.route().role() != Role.READ) {
       permit.require();
     }
@@ -213,6 +212,8 @@ final class HttpExchange {
           .handle(
               new RestRequest(
                   caller,
+                  key,
+                  audit(),
                   request.params(),
                   body,
                   startNanos,
@@ -228,9 +229,12 @@ final class HttpExchange {
 
   private Reply render(Accepted request, RestResponse answer) {
     try {
+      if (request.route().role() == Role.READ) {
+        key.require(); // It may have waited for long. A write's outcome must be told all the same.
+      }
       return renderer.render(answer, allocator, request.allowance());
     } catch (RuntimeException | Error e) {
-      return renderer.render(Errors.explain(e));
+      return render(e);
     }
   }
 

@@ -24,6 +24,8 @@ import java.util.concurrent.Executor;
  */
 public record RestRequest(
     Caller caller,
+    Key key,
+    Audit audit,
     Params params,
     byte[] body,
     long startNanos,
@@ -39,7 +41,7 @@ public record RestRequest(
 
   RestRequest within(Permit other) {
     return new RestRequest(
-        caller, params, body, startNanos, arrived, memory, permit.and(other), home, workers);
+        caller, key, audit, params, body, startNanos, arrived, memory, permit.and(other), home, workers);
   }
 
   /** The body as an object, which is empty if there is no body. */

@@ -56,8 +56,16 @@ public record Scope(
     return indexes.stream().anyMatch(pattern -> new Glob(pattern).matches(name));
   }
 
+  /**
+   * Whether a write may make an index of that name. A name that is spelled out may be that of an
+   * alias which is gone for now, and whose filter an index would not have.
+   */
+  public boolean allowsNew(String name) {
+    return indexes.stream().map(Glob::new).anyMatch(glob -> !glob.isLiteral() && glob.matches(name));
+  }
+
   /** A 403, whose reason follows the user's name. It is audited if it reaches the client. */
   public ApiException refusal(String reason) {
-    return new Audit.Refusal(user, "the user [" + user + "] " + reason);
+    return new Audit.Refusal(403, "the user [" + user + "] " + reason);
   }
 }

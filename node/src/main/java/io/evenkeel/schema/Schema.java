@@ -356,7 +356,6 @@ public final class Schema {
   public JsonNode mappings() {
     ObjectNode mappings = StrictJson.stored(definition.get("mappings").toString());
     if (byPath.size() < whole.byPath.size()) {
-      mappings.remove(List.of(DynamicTemplates.KEY, "_source")); // They may name hidden fields.
       HiddenFields.removeFrom(mappings, "", this::has);
     }
     return mappings;

@@ -85,6 +85,8 @@ public final class SimHttp {
     var request =
         new RestRequest(
             call.caller,
+            Key.NONE,
+            new Audit(call.caller.user(), "simulated", call.method, call.url),
             new Params(values),
             call.body.getBytes(UTF_8),
             threads.nowNanos(),

@@ -5,19 +5,21 @@ import io.evenkeel.runtime.ApiException;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 
 /**
  * Bounds the automata of one search, which every server will build and hold while it runs. A
  * pattern's length says little: each {@code ?} after {@code *a} doubles its automaton. So the
- * router builds each one and weighs it. Building takes time in step with size, so that is bounded
- * too. For one thread.
+ * router builds each one and weighs it. Building takes time in step with size, but for regular
+ * expressions, which share an allowance of work. For one thread.
  */
 public final class AutomatonBudget {
   /** Enough for about 70 fuzzy words of ten letters, or 500 ordinary wildcards. */
   private static final int MAX_MIB = 8;
 
   private final Set<NearTerms> nearTerms = new HashSet<>();
+  private final RegexpBuilder regexps = new RegexpBuilder();
   private final Runnable beforeBuilding;
   private long bytes;
 
@@ -29,7 +31,11 @@ public final class AutomatonBudget {
   public Node count(Node pattern) {
     beforeBuilding.run();
     try {
-      add(((AutomatonQuery) LuceneQueries.matching(pattern)).ramBytesUsed());
+      Query query =
+          pattern instanceof Node.Regexp regexp
+              ? Patterns.regularExpression(regexp, regexps)
+              : LuceneQueries.matching(pattern);
+      add(((AutomatonQuery) query).ramBytesUsed());
       return pattern;
     } catch (TooComplexToDeterminizeException _) {
       throw tooComplex();
@@ -40,7 +46,7 @@ public final class AutomatonBudget {
   public String count(String regularExpression) {
     beforeBuilding.run();
     try {
-      add(Patterns.regularExpression(regularExpression).ramBytesUsed());
+      add(Patterns.regularExpression(regularExpression, regexps).ramBytesUsed());
       return regularExpression;
     } catch (TooComplexToDeterminizeException _) {
       throw tooComplex();

@@ -3,6 +3,7 @@ package io.evenkeel.rest.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Caller;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
@@ -200,7 +201,7 @@ public final class TaskEndpoints {
             .put("action", label.action());
     if (detailed) {
       task.set("status", parse(state.progress()));
-      task.put("description", label.description());
+      task.put("description", Caller.shown(label.description()));
     }
     return task.put("start_time_in_millis", label.startMillis())
         .put("running_time_in_nanos", state.runningNanos())

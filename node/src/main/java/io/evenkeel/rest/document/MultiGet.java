@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Audit;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
@@ -40,8 +41,10 @@ final class MultiGet {
   private final List<Wanted> wanted = new ArrayList<>();
   private final Map<String, Map<String, Integer>> positionsByIndex = new HashMap<>();
   private final boolean showsDeletes;
+  private final Audit audit;
 
-  private MultiGet(boolean showsDeletes) {
+  private MultiGet(boolean showsDeletes, Audit audit) {
+    this.audit = audit;
     this.showsDeletes = showsDeletes;
   }
 
@@ -50,7 +53,7 @@ final class MultiGet {
     Invalid.refuseUnknownFields("[mget]", body, Set.of("docs", "ids"));
     String index = request.params().get("index");
     SourceFilter filter = ReadEndpoints.shown(request.params());
-    var get = new MultiGet(request.params().flag("deleted", false));
+    var get = new MultiGet(request.params().flag("deleted", false), request.audit());
     for (Map.Entry<String, JsonNode> field : body.properties()) {
       if (!field.getValue().isArray()) {
         throw ApiException.badRequest("[" + field.getKey() + "] must be an array");
@@ -150,7 +153,7 @@ final class MultiGet {
       listing =
           UTF_8.newEncoder().canEncode(one.id()) ? ReadEndpoints.listing(result, one.id()) : null;
     } catch (RuntimeException e) {
-      Errors.writeErrorField(json, Errors.explain(e));
+      Errors.writeErrorField(json, audit.noted(Errors.explain(e)));
       return;
     }
     if (showsDeletes

@@ -116,6 +116,11 @@ public final class WriteEndpoints {
     List<ActionResult> outcomes =
         new Writer(indexes, documents, null, request.permit(), arrived, request.memory())
             .apply(actions, shown);
+    for (ActionResult outcome : outcomes) {
+      if (outcome instanceof ActionResult.Failed failed) {
+        request.audit().noted(failed.error());
+      }
+    }
     List<String> done = idsDone(actions, outcomes);
     traffic.record(done.size(), actions.size() - done.size(), request.startNanos());
     if (refresh.equals("false") || done.isEmpty()) {

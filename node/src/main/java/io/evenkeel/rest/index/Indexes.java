@@ -187,8 +187,24 @@ public final class Indexes {
     return now != null && now.id() == index.id();
   }
 
-  boolean isDeleted(OpenIndex index) {
-    return coordination.map().hasDeleted(index.id());
+  /** Whether it is deleted, or a scoped user's alias has left it. */
+  boolean isGone(OpenIndex index) {
+    return scope == null
+        ? coordination.map().hasDeleted(index.id())
+        : catalog().index(index.id()) == null;
+  }
+
+  /** A scoped user is not told which it is, since it may not know of the index. */
+  private ApiException gone(String name) {
+    return scope == null
+        ? ApiException.noSuchIndex(name)
+        : new ApiException(
+            404, "index_not_found_exception", "the index [" + name + "] has been " + howGone());
+  }
+
+  /** What has become of an index that is no longer here. */
+  public String howGone() {
+    return scope == null ? "deleted" : "deleted, or the user's alias has moved to another index";
   }
 
   /**
@@ -197,7 +213,7 @@ public final class Indexes {
   public OpenIndex withId(String name, long id) {
     OpenIndex index = catalog().index(id);
     return orThrow(
-        index != null ? index : latest().join().index(id), () -> ApiException.noSuchIndex(name));
+        index != null ? index : latest().join().index(id), () -> gone(name));
   }
 
   /** Blocks until this router knows of every change made so far, or else throws a 503. */
@@ -272,6 +288,8 @@ public final class Indexes {
       throw refusal;
     } else if (scope != null && scope.filter() != null) {
       throw scope.refusal("has a filter, and so may not create the index [" + name + "]");
+    } else if (scope != null && !scope.allowsNew(name)) {
+      throw scope.refusal("may not create [" + name + "], since no wildcard of its scope fits it");
     }
   }
 
@@ -467,7 +485,7 @@ public final class Indexes {
 
   /** The same index with the newest mapping here. Throws a 404 if it has been deleted. */
   public OpenIndex reopen(OpenIndex index) {
-    return orThrow(catalog().index(index.id()), () -> ApiException.noSuchIndex(index.name()))
+    return orThrow(catalog().index(index.id()), () -> gone(index.name()))
         .withFilter(index.filter());
   }
 

@@ -108,7 +108,13 @@ public final class Inspection {
   }
 
   private static ObjectNode mappings(OpenIndex index) {
-    return Json.object().set("mappings", index.schema().mappings());
+    var mappings = (ObjectNode) index.schema().mappings();
+    Fence fence = index.fence();
+    if (fence != null && !fence.hidden().isEmpty()) {
+      // They may name hidden fields, mapped or not.
+      mappings.remove(List.of("dynamic_templates", "_source", "_meta"));
+    }
+    return Json.object().set("mappings", mappings);
   }
 
   private ObjectNode settings(OpenIndex index, Params params) {

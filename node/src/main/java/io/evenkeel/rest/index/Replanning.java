@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The servers' first replies show every change that was acknowledged before the request came. So
  * one more try is enough: any later change overlaps the request, which need not give way to it.
- * That keeps a stream of new fields from starving requests. Only a deleted index, or a try that
+ * That keeps a stream of new fields from starving requests. Only an index that is gone, or a try that
  * finds itself {@link Outdated}, earns another.
  *
  * @param select finds the request's indexes in the newest catalog here
@@ -79,6 +79,6 @@ public record Replanning(
     if (failure != null && Futures.cause(failure) instanceof Outdated && tries < MOST_TRIES) {
       return false;
     }
-    return tries == 1 ? stillMeant.test(used) : used.stream().noneMatch(indexes::isDeleted);
+    return tries == 1 ? stillMeant.test(used) : used.stream().noneMatch(indexes::isGone);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
+import io.evenkeel.http.Key;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
@@ -71,6 +72,7 @@ public final class ByQuery implements TaskWork {
   private final MemoryBudget.Claim memory;
   private final boolean waitedFor;
   private final Caller caller;
+  private final Key key;
 
   /** That of the client, if it waits for the end. */
   private final Permit client;
@@ -116,10 +118,11 @@ public final class ByQuery implements TaskWork {
     http.memory().add(Rewrites.HELD_BYTES);
     memory = http.memory();
     caller = http.caller();
+    key = http.key();
     this.refresher = refresher;
     indexes = searcher.indexes();
     request = ByQueryRequest.parse(kind, http);
-    tally = new ByQueryTally(request);
+    tally = new ByQueryTally(request, http.audit());
     waitedFor = http.params().flag("wait_for_completion", true);
     client = waitedFor ? http.permit() : Permit.ALWAYS;
     arrival = WriteOp.Arrival.of(http.arrived(), false);
@@ -253,6 +256,10 @@ public final class ByQuery implements TaskWork {
     return client.and(task.permit());
   }
 
+  private void pause(Duration time, Task task) {
+    task.pause(time, client.and(key.permit()));
+  }
+
   private void writePages(MatchPages asked, Task task) {
     MatchPages matches = search(asked::expanded, task);
     Page page = search(() -> page(matches, null), task);
@@ -279,6 +286,7 @@ public final class ByQuery implements TaskWork {
 
   private boolean mayGoOn(Task task) {
     client.require();
+    key.require();
     if (!task.mayGoOn()) {
       tally.cancel();
     }
@@ -335,7 +343,7 @@ public final class ByQuery implements TaskWork {
           throw error;
         }
         tally.retried(true);
-        task.pause(pause, client);
+        pause(pause, task);
       }
     }
     return search.get();
@@ -360,7 +368,7 @@ public final class ByQuery implements TaskWork {
       }
       if (!again.isEmpty()) {
         tally.retried(false);
-        task.pause(BACK_OFF.get(tries), client);
+        pause(BACK_OFF.get(tries), task);
       }
       left = again.isEmpty() || mayGoOn(task) ? again : List.of();
     }
@@ -371,7 +379,7 @@ public final class ByQuery implements TaskWork {
                   1e9 * batch.size() / request.perSecond(), (double) Duration.ofHours(1).toNanos());
       Duration pause = Duration.ofNanos(Math.max(0, dueNanos - (Platform.nanoTime() - startNanos)));
       tally.throttle(pause);
-      task.pause(pause, client);
+      pause(pause, task);
     }
   }
 

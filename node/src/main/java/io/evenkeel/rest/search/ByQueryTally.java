@@ -2,6 +2,7 @@ package io.evenkeel.rest.search;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Audit;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.RestResponse;
@@ -21,6 +22,7 @@ final class ByQueryTally {
   private static final int MOST_FAILURES_KEPT = 10;
 
   private final ByQueryRequest request;
+  private final Audit audit;
   private final long startNanos = Platform.nanoTime();
   private final ArrayNode failures = Json.MAPPER.createArrayNode();
   private int status = 200;
@@ -40,7 +42,8 @@ final class ByQueryTally {
   private boolean inDoubt;
   private boolean cancelled;
 
-  ByQueryTally(ByQueryRequest request) {
+  ByQueryTally(ByQueryRequest request, Audit audit) {
+    this.audit = audit;
     this.request = request;
   }
 
@@ -83,7 +86,7 @@ final class ByQueryTally {
   private void list(String index, String id, ApiException error) {
     status = status == 200 || status == 409 ? error.status() : Math.max(status, error.status());
     ObjectNode failure = failures.addObject().put("index", index).put("id", id);
-    failure.put("status", error.status()).set("cause", Errors.cause(error));
+    failure.put("status", error.status()).set("cause", Errors.cause(audit.noted(error)));
   }
 
   synchronized void retried(boolean search) {

@@ -127,7 +127,7 @@ final class MultiSearch {
       SearchResponse answer = oldest.answer().join();
       oldest.entry().write(answer, out -> write(out, answer), json);
     } catch (CompletionException failure) {
-      Errors.write(json, Errors.explain(failure));
+      Errors.write(json, request.audit().noted(Errors.explain(failure)));
     }
     oldest.charge().release();
     json.flush(); // This is where the response's limits are checked.

@@ -306,7 +306,7 @@ public record Scrolls(Searcher searcher) {
       return searcher.indexes().withId(id.index(), id.indexId());
     } catch (RuntimeException e) {
       ApiException error = Errors.explain(e);
-      throw error.status() == 404 ? ended(id, "deleted") : error;
+      throw error.status() == 404 ? ended(id, searcher.indexes().howGone()) : error;
     }
   }
 

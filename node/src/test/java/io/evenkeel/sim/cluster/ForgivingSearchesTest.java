@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Patterns, lookups, sets of terms and suggestions for typing errors, on a simulated cluster. */
@@ -34,14 +36,27 @@ class ForgivingSearchesTest {
   }
 
   @Test
-  void repeatsThatAreDearToBuildAreRefusedByTheirSize() {
+  void patternsThatAreDearToBuildAreRefused() {
     play(
         () -> {
-          for (String pattern : List.of("(a*){100}", "((a|()){9}b?){9}", "<100-999>{0,400}")) {
-            String search =
-                "POST /ads/_search {'query': {'regexp': {'firm': '%s'}}}".formatted(pattern);
-            assertThat(run.send(0, Caller.LOCAL, search).get().json().toString())
-                .contains("with its repeats written out");
+          String regexp = "{'regexp': {'firm': {'value': '%s', 'flags': 'ALL|COMPLEMENT'}}}";
+          Function<String, String> reply =
+              query ->
+                  run.send(0, Caller.LOCAL, "POST /ads/_search {'query': " + query + "}")
+                      .get()
+                      .toString();
+          assertThat(reply.apply(regexp.formatted("<100-999>{0,400}")))
+              .contains("with its repeats written out");
+          String dearButSmall = regexp.formatted("~(.*a.{10})&#");
+          assertThat(matches(dearButSmall)).isEmpty();
+          for (String query :
+              List.of(
+                  regexp.formatted("(a*){900}"),
+                  regexp.formatted("((a?){40}){40}"),
+                  regexp.formatted("~(.*a.{9})".repeat(41)),
+                  regexp.formatted("([acegikmoqsuwy02468]?){20}".repeat(9)),
+                  "{'bool': {'should': %s}}".formatted(Collections.nCopies(30, dearButSmall)))) {
+            assertThat(reply.apply(query)).contains("status=400", "too much work");
           }
           assertThat(matches("{'regexp': {'firm': '([a-e]?){20}r(a?b){0,500}'}}"))
               .containsExactly("4");

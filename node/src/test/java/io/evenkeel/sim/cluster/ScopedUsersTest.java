@@ -131,6 +131,10 @@ class ScopedUsersTest {
       """
           .replace("FAILS", FAILS_ON_ANOTHERS);
 
+  private static final String MOVE_SITE =
+      "POST /_aliases {'actions': [{'remove': {'index': '*', 'alias': 'site'}},"
+          + " {'add': {'index': '%s', 'alias': 'site'}}]}";
+
   private BackupScript run;
   private Caller searcher = ACME;
 
@@ -445,6 +449,117 @@ class ScopedUsersTest {
           run.world.runFor(Duration.ofMillis(5));
           run.world.heal();
           assertThat(answer.get().toString()).doesNotContain("birch");
+        });
+  }
+
+  @Test
+  void whatAUserBeganShowsNothingThatItsNewScopeHides() {
+    Caller wide = user(null, List.of(), "mixed");
+    play(
+        () -> {
+          String scroll = ok(wide, "GET /mixed/_search?scroll=1m&size=3").path("_scroll_id").asText();
+          String pit =
+              ok(wide, "POST /mixed/_search/point_in_time?keep_alive=1m").path("pit_id").asText();
+          String cursor = ok(wide, "GET /mixed/_export?size=1").path("next").asText();
+          String task =
+              ok(wide, "POST /mixed/_update_by_query?wait_for_completion=false")
+                  .path("task")
+                  .asText();
+          assertThat(ok(wide, "GET /_tasks/" + task).at("/task/description").asText())
+              .isEqualTo("[acme] update-by-query [mixed]");
+
+          assertThat(
+                  List.of(
+                      ok(ACME, "POST /_search/scroll {'scroll_id': '%s'}".formatted(scroll)),
+                      ok(ACME, "POST /_search {'pit': {'id': '%s'}}".formatted(pit))))
+              .allSatisfy(
+                  page ->
+                      assertThat(page.toString())
+                          .contains("acme")
+                          .doesNotContain("secret", "birch"));
+          refused(ACME, "GET /mixed/_export?cursor=" + cursor);
+          assertThat(send(0, ACME, "GET /_tasks/" + task).get().status()).isEqualTo(404);
+        });
+  }
+
+  @Test
+  void aMappingNamesNoHiddenFieldEvenIfNoneIsMappedYet() {
+    play(
+        () -> {
+          ok(
+              Caller.LOCAL,
+              """
+              PUT /copy {'mappings': {'_meta': {'private': 'notes'}, '_source': {'excludes': ['notes']},
+              'dynamic_templates': [{'t': {'match': 'notes', 'mapping': {'type': 'keyword'}}}],
+              'properties': {'title': {'type': 'text'}}}}""");
+          for (String listing : List.of("{}", "{'notes': 'n'}")) {
+            ok(Caller.LOCAL, "PUT /copy/_doc/1 " + listing);
+
+            assertThat(List.of(ok(ACME, "GET /copy/_mapping"), ok(ACME, "GET /copy")).toString())
+                .contains("title")
+                .doesNotContain("notes");
+          }
+          assertThat(ok(user(null, List.of(), "copy"), "GET /copy/_mapping").toString())
+              .contains("_meta", "excludes", "dynamic_templates");
+        });
+  }
+
+  @Test
+  void aUserMakesNoIndexInPlaceOfItsAlias() {
+    Caller birch = user(null, List.of(), "others", "birch-*");
+    play(
+        () -> {
+          ok(Caller.LOCAL, "DELETE /mixed/_alias/others");
+          ok(birch, "PUT /birch-1/_doc/1 {}");
+
+          refused(birch, "PUT /others/_doc/1 {}");
+          refused(
+              birch, "POST /_reindex {'source': {'index': 'birch-1'}, 'dest': {'index': 'others'}}");
+          ok(Caller.LOCAL, "PUT /mixed/_alias/others {}");
+        });
+  }
+
+  @Test
+  void anAliasThatMovesEndsAScrollAndSaysWhy() {
+    Caller site = user(null, List.of(), "site");
+    play(
+        () -> {
+          ok(Caller.LOCAL, "PUT /mixed/_alias/site {}");
+          String scroll = ok(site, "GET /site/_search?scroll=1m&size=1").path("_scroll_id").asText();
+          String cursor = ok(site, "GET /site/_export?size=1").path("next").asText();
+          ok(Caller.LOCAL, MOVE_SITE.formatted("alone"));
+
+          for (String request :
+              List.of(
+                  "POST /_search/scroll {'scroll_id': '%s'}".formatted(scroll),
+                  "GET /site/_export?cursor=" + cursor)) {
+            Answer answer = send(0, site, request).get();
+            assertThat(answer.status()).isEqualTo(404);
+            assertThat(answer.toString()).contains("alias has moved");
+          }
+        });
+  }
+
+  @Test
+  void aReadThatMeetsMovesOfItsAliasFindsItsListing() {
+    Caller site = user(null, List.of(), "site");
+    List<String> reads =
+        List.of("GET /site/_doc/a1", "POST /site/_mget {'ids': ['a1']}", "GET /site/_search?q=_id:a1");
+    play(
+        () -> {
+          ok(Caller.LOCAL, "PUT /mixed/_alias/site {}");
+          run.world.queue(run.cluster.routers.getFirst().address, Duration.ofMillis(40));
+          var answers = new ArrayList<Supplier<Answer>>();
+          for (int i = 0; i < 400; i++) {
+            if (i % 5 == 0) {
+              var _ = send(1, Caller.LOCAL, MOVE_SITE.formatted(i % 2 == 0 ? "alone" : "mixed"));
+            }
+            reads.forEach(read -> answers.add(send(0, site, read)));
+            run.world.runFor(Duration.ofMillis(2));
+          }
+          for (Supplier<Answer> each : answers) {
+            assertThat(each.get().toString()).contains("acme");
+          }
         });
   }
 
