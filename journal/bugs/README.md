@@ -160,6 +160,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A suspended machine could answer on an ended lease](suspended-machine.md) | Fixed |
 | [Deleting a snapshot erased a repository in a subfolder](sweep-wipes-inner-repository.md) | Fixed |
 | [A takeover whose reply was lost ended the log](takeover-drops-the-log.md) | Fixed |
+| [A task outlived its user's key](task-outlived-its-key.md) | Fixed |
 | [One bad bit on each of three servers took every listing away](three-bad-bytes.md) | Fixed |
 | [Over HTTPS, a write was applied after its client had closed](tls-close-revives-deleted.md) | Fixed |
 | [`DELETE /jobs%20` deleted `jobs`](trailing-space-deletes-an-index.md) | Fixed |
@@ -306,6 +307,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A paused server gave a moment an old mapping and old aliases](returning-server-revives-an-old-definition.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A scoped user could block another's ids, and learn of hidden fields and listings](scope-gaps-in-ids-and-sources.md) | Fixed |
+| [A scoped user could read hidden fields' names, and take its alias's name](scope-gaps-in-mappings-and-aliases.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
 | [A script took a listing at version 0 for a new one](script-took-version-zero-for-no-listing.md) | Fixed |
 | [A scroll that began after a power cut lacked listings](scroll-after-a-power-cut-lacks-listings.md) | Fixed |
@@ -356,7 +358,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Servers could not restart while another program kept their disk full](k24-full-disk-keeps-servers-down.md) | Partly fixed |
 | [A message of over 128 MiB was dropped by its sender](large-message-is-dropped.md) | Partly fixed |
-| [Short patterns and repeated lookups took a router many seconds](short-searches-took-a-router-seconds.md) | Partly fixed |
 | [Reading absent ids ended a router during an upgrade](absent-ids-kill-a-router-in-an-upgrade.md) | Fixed |
 | [One alias request ended every server and router, at every start](alias-ends-the-cluster.md) | Fixed |
 | [A few dozen aliases ran the coordinators out of memory, for good](aliases-fill-the-coordinators.md) | Fixed |
@@ -437,6 +438,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Routers ran out of memory in an overload](routers-run-out-of-memory.md) | Fixed |
 | [The scrub leaked a byte of memory for each byte that it read](scrub-leaks-memory.md) | Fixed |
 | [Listings that shared many values stopped every index's writes](shared-values-stop-writes.md) | Fixed |
+| [Short patterns and repeated lookups took a router many seconds](short-searches-took-a-router-seconds.md) | Fixed |
 | [A frozen group still failed a very large read](silent-group-fails-reads-of-healthy-ids.md) | Fixed |
 | [One phrase with slop ended every server, or a router](sloppy-phrases-fill-the-heap.md) | Fixed |
 | [After a restart of every server, one slow index kept all the others from answering](slow-index-stops-others-at-restart.md) | Fixed |

@@ -94,7 +94,15 @@ class ScopedUsersIT {
           cluster.send("PUT", "/" + user + "/_doc/" + id, "{}").orThrow();
         }
         Launcher.succeed(
-            "user", "add", user, "--role", "write", "--indexes", user + "*", "--dir", settings.dir());
+            "user",
+            "add",
+            user,
+            "--role",
+            "write",
+            "--indexes",
+            user + "*",
+            "--dir",
+            settings.dir());
         var endpoint =
             Endpoint.of(
                 List.of(cluster.url()),

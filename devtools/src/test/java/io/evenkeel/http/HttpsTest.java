@@ -158,7 +158,11 @@ class HttpsTest {
                 new Departure(Clock.SYSTEM));
         Socket reader = send(server, login, "GET /_wait", "");
         Socket writer =
-            send(server, login, "POST /_write", "Content-Type: application/json\r\nContent-Length: 2\r\nExpect: 100-continue\r\n")) {
+            send(
+                server,
+                login,
+                "POST /_write",
+                "Content-Type: application/json\r\nContent-Length: 2\r\nExpect: 100-continue\r\n")) {
       begun.join();
       assertThat(new String(writer.getInputStream().readNBytes(12), US_ASCII)).endsWith("100");
 

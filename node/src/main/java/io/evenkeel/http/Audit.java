@@ -75,8 +75,8 @@ public record Audit(String user, String from, String method, String url) {
   }
 
   /**
-   * Logs the error if it is a 401 or 403, and returns it. A handler need call this only for one that
-   * ends a part of its request, such as an item of a bulk.
+   * Logs the error if it is a 401 or 403, and returns it. A handler need call this only for one
+   * that ends a part of its request, such as an item of a bulk.
    */
   public ApiException noted(ApiException error) {
     if (error instanceof Refusal refusal
@@ -90,7 +90,8 @@ public record Audit(String user, String from, String method, String url) {
   private void logRefusal(ApiException error) {
     long omitted = REFUSALS.get(user, _ -> new Refusals()).count();
     if (omitted >= 0) {
-      ObjectNode line = line("refused").put("status", error.status()).put("reason", cut(error.reason()));
+      ObjectNode line =
+          line("refused").put("status", error.status()).put("reason", cut(error.reason()));
       LOG.info("{}", omitted == 0 ? line : line.put("omitted_before", omitted));
     }
   }

@@ -41,7 +41,17 @@ public record RestRequest(
 
   RestRequest within(Permit other) {
     return new RestRequest(
-        caller, key, audit, params, body, startNanos, arrived, memory, permit.and(other), home, workers);
+        caller,
+        key,
+        audit,
+        params,
+        body,
+        startNanos,
+        arrived,
+        memory,
+        permit.and(other),
+        home,
+        workers);
   }
 
   /** The body as an object, which is empty if there is no body. */

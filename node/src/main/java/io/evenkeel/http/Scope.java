@@ -61,7 +61,9 @@ public record Scope(
    * alias which is gone for now, and whose filter an index would not have.
    */
   public boolean allowsNew(String name) {
-    return indexes.stream().map(Glob::new).anyMatch(glob -> !glob.isLiteral() && glob.matches(name));
+    return indexes.stream()
+        .map(Glob::new)
+        .anyMatch(glob -> !glob.isLiteral() && glob.matches(name));
   }
 
   /** A 403, whose reason follows the user's name. It is audited if it reaches the client. */

@@ -212,8 +212,7 @@ public final class Indexes {
    */
   public OpenIndex withId(String name, long id) {
     OpenIndex index = catalog().index(id);
-    return orThrow(
-        index != null ? index : latest().join().index(id), () -> gone(name));
+    return orThrow(index != null ? index : latest().join().index(id), () -> gone(name));
   }
 
   /** Blocks until this router knows of every change made so far, or else throws a 503. */

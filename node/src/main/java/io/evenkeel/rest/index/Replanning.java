@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The servers' first replies show every change that was acknowledged before the request came. So
  * one more try is enough: any later change overlaps the request, which need not give way to it.
- * That keeps a stream of new fields from starving requests. Only an index that is gone, or a try that
- * finds itself {@link Outdated}, earns another.
+ * That keeps a stream of new fields from starving requests. Only an index that is gone, or a try
+ * that finds itself {@link Outdated}, earns another.
  *
  * @param select finds the request's indexes in the newest catalog here
  * @param stillMeant whether that catalog would lead to the same plan as these indexes did

@@ -457,7 +457,8 @@ class ScopedUsersTest {
     Caller wide = user(null, List.of(), "mixed");
     play(
         () -> {
-          String scroll = ok(wide, "GET /mixed/_search?scroll=1m&size=3").path("_scroll_id").asText();
+          String scroll =
+              ok(wide, "GET /mixed/_search?scroll=1m&size=3").path("_scroll_id").asText();
           String pit =
               ok(wide, "POST /mixed/_search/point_in_time?keep_alive=1m").path("pit_id").asText();
           String cursor = ok(wide, "GET /mixed/_export?size=1").path("next").asText();
@@ -514,7 +515,8 @@ class ScopedUsersTest {
 
           refused(birch, "PUT /others/_doc/1 {}");
           refused(
-              birch, "POST /_reindex {'source': {'index': 'birch-1'}, 'dest': {'index': 'others'}}");
+              birch,
+              "POST /_reindex {'source': {'index': 'birch-1'}, 'dest': {'index': 'others'}}");
           ok(Caller.LOCAL, "PUT /mixed/_alias/others {}");
         });
   }
@@ -525,7 +527,8 @@ class ScopedUsersTest {
     play(
         () -> {
           ok(Caller.LOCAL, "PUT /mixed/_alias/site {}");
-          String scroll = ok(site, "GET /site/_search?scroll=1m&size=1").path("_scroll_id").asText();
+          String scroll =
+              ok(site, "GET /site/_search?scroll=1m&size=1").path("_scroll_id").asText();
           String cursor = ok(site, "GET /site/_export?size=1").path("next").asText();
           ok(Caller.LOCAL, MOVE_SITE.formatted("alone"));
 
@@ -544,7 +547,8 @@ class ScopedUsersTest {
   void aReadThatMeetsMovesOfItsAliasFindsItsListing() {
     Caller site = user(null, List.of(), "site");
     List<String> reads =
-        List.of("GET /site/_doc/a1", "POST /site/_mget {'ids': ['a1']}", "GET /site/_search?q=_id:a1");
+        List.of(
+            "GET /site/_doc/a1", "POST /site/_mget {'ids': ['a1']}", "GET /site/_search?q=_id:a1");
     play(
         () -> {
           ok(Caller.LOCAL, "PUT /mixed/_alias/site {}");
