@@ -191,7 +191,7 @@ class HttpsTest {
   private Socket send(HttpServer server, Credentials.Login login, String request, String headers)
       throws IOException {
     Socket tls =
-        Trust.only(dir.resolve("ca.pem"))
+        ClientTls.trusting(dir.resolve("ca.pem"))
             .getSocketFactory()
             .createSocket("localhost", server.port());
     String proof =
