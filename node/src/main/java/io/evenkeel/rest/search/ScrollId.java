@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that a scroll's next page needs. The client holds it, but for a {@linkplain ScrollIds large
  * search}, so any router can serve that page, and can serve it again. It grants nothing that the
- * client could not ask for in a search: a scope is never in it, but comes with each request.
+ * client could not ask for in a search: a scope is never in it, but comes with each request, so a
+ * change of scope holds from the next page.
  *
  * @param edition the index's, at the first page
  * @param reading the index's {@link CursorWeights#reading}, at the first page
