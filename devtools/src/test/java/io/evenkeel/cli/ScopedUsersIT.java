@@ -111,8 +111,10 @@ class ScopedUsersIT {
         try (var client = new ClusterClient(endpoint)) {
           awaitStatus(client, 200);
           String url =
-              "/%s/_delete_by_query?wait_for_completion=false&scroll_size=1&requests_per_second=0.001";
-          var slowly = Request.post(url.formatted(user), "{\"query\": {\"match_all\": {}}}");
+              "/"
+                  + user
+                  + "/_delete_by_query?wait_for_completion=false&scroll_size=1&requests_per_second=0.001";
+          var slowly = Request.post(url, "{\"query\": {\"match_all\": {}}}");
           tasks.put(user, "/_tasks/" + client.send(slowly).json().get("task").asText());
         }
       }
