@@ -2,15 +2,13 @@ package io.evenkeel.coordinator;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Seal;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Finds the seals whose routers have gone quiet, and which would hold writes back for ever. */
 final class StaleSeals {
-  /** Longer than a router waits for the groups. */
-  private static final long LIFE_NANOS = Duration.ofSeconds(6).toNanos();
+  private static final long LIFE_NANOS = Seal.PATIENCE.plusSeconds(2).toNanos();
 
   private final Map<Seal, Long> firstSeenNanos = new HashMap<>();
 

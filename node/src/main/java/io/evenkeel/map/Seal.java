@@ -1,5 +1,6 @@
 package io.evenkeel.map;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
  */
 public record Seal(String key, List<Long> indexIds) {
   public static final int LEVEL = 17;
+
+  /** How long its router waits for the groups, which is as long as a write waits for a failover. */
+  public static final Duration PATIENCE = Duration.ofSeconds(10);
 
   static final String KEYS = "seal/";
 

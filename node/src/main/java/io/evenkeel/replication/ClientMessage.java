@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Replica;
+import io.evenkeel.map.Seal;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.store.Excerpt;
@@ -31,6 +32,7 @@ public sealed interface ClientMessage extends Message.OfListings {
    * @param stalledNanos a time after all its requests came. Only a leader whose newest feature
    *     level is 16 reads it, and without it would let them undo some later ones
    * @param deleting the query, if it settles all ids for a delete by query
+   * @param seal if it has one, it settles nothing: see {@link DocumentClient#confirm}
    */
   record Part(
       RequestId request,
@@ -45,15 +47,11 @@ public sealed interface ClientMessage extends Message.OfListings {
       Stage stage,
       RequestId original,
       @Since(16) @Nullable Long stalledNanos,
-      @Since(16) @Nullable DeleteQuery deleting) {
+      @Since(16) @Nullable DeleteQuery deleting,
+      @Since(Seal.LEVEL) @Nullable Seal seal) {
     /** A part that names no id settles every id of the group, in every index. */
     public boolean settlesAll() {
       return numbers.length == 0 && settled.isEmpty() && stage != Stage.WITHDRAWN;
-    }
-
-    /** Whether it asks for a deletion of its index: see {@link DocumentClient#settleAll}. */
-    public boolean asksForLaterWrites() {
-      return settlesAll() && settler != null && settler.yields() && deleting == null;
     }
 
     /** Whether it logs nothing: it settles all ids, or some for a request that was refused. */
@@ -76,7 +74,8 @@ public sealed interface ClientMessage extends Message.OfListings {
               next,
               original,
               stalledNanos,
-              deleting)
+              deleting,
+              null)
           : new Part(
               request,
               group,
@@ -90,7 +89,8 @@ public sealed interface ClientMessage extends Message.OfListings {
               next,
               original,
               stalledNanos,
-              deleting);
+              deleting,
+              seal);
     }
 
     /** The same part, with these as the last of its writes. */
@@ -108,7 +108,8 @@ public sealed interface ClientMessage extends Message.OfListings {
           stage,
           original,
           stalledNanos,
-          deleting);
+          deleting,
+          seal);
     }
 
     /** The part that asks one of the groups into which this one's has split what became of it. */
@@ -126,7 +127,8 @@ public sealed interface ClientMessage extends Message.OfListings {
           stage,
           original,
           stalledNanos,
-          deleting);
+          deleting,
+          seal);
     }
 
     public boolean isInquiry() {
@@ -220,7 +222,7 @@ public sealed interface ClientMessage extends Message.OfListings {
     EXPIRED,
     NOT_LEADER,
     TOO_FEW_REPLICAS,
-    /** The group has a backlog, and waits for a member. */
+    /** The group has a backlog, and waits for a member. Or the index has a {@link Seal}. */
     OVERLOADED,
     /** The leader is at work, and has all the writes that it can take for now. */
     BUSY,

@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.map.Checkpoint;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Seal;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Excerpt;
@@ -9,6 +10,7 @@ import io.evenkeel.store.Stamps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -57,14 +59,20 @@ public interface DocumentClient {
    * last entry was logged. Any listing's stamps can be compared with those for as long as the
    * request runs, whoever leads. It fails with the error of a group that did not.
    *
-   * <p>If the request yields and has no query, and the index is {@linkplain io.evenkeel.map.Seal
-   * sealed}, it fails with {@link WriteErrors#LATE} as soon as some group finds that a later
-   * request may have written to the index.
-   *
    * @param deleting the query of a delete, which no earlier write to that index is then to undo
    */
   CompletableFuture<Map<Integer, Stamps>> settleAll(
       long indexId, WriteOp.Arrival arrival, @Nullable DeleteQuery deleting, Permit permit);
+
+  /**
+   * Has each group's leader confirm that it holds back writes under a seal of this router's map,
+   * and has logged none to those indexes since that time. It fails with the first group that does
+   * not: with {@link WriteErrors#LATE} if that may have.
+   *
+   * @param excused the groups that need not be asked
+   */
+  CompletableFuture<?> confirm(
+      Seal seal, WriteOp.Arrival since, Set<Integer> excused, Permit permit);
 
   /**
    * Reads, and gives one result per id, in order, by the timeout at the latest. It fails with a 413

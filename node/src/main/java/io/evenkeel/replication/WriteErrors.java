@@ -34,6 +34,13 @@ public final class WriteErrors {
           "cluster_block_exception",
           "the disk of one of the listing's servers is full, and the cluster's health names it; the write was not applied");
 
+  /** Its index has had a seal for as long as a write waits. */
+  public static final WriteResult.Failed SEALED =
+      new WriteResult.Failed(
+          429,
+          "cluster_block_exception",
+          "a deletion of the index has begun, and only the coordinators can say whether it was made; the write was not applied");
+
   private WriteErrors() {}
 
   /** Whether a bulk's later writes of that id are refused in the same way, and its others go on. */

@@ -17,6 +17,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.Seal;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
@@ -48,6 +49,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -256,6 +258,12 @@ abstract class LopsidedCluster {
     @Override
     public CompletableFuture<Map<Integer, Stamps>> settleAll(
         long indexId, WriteOp.Arrival arrival, DeleteQuery deleting, Permit permit) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<?> confirm(
+        Seal seal, WriteOp.Arrival since, Set<Integer> excused, Permit permit) {
       throw new UnsupportedOperationException();
     }
 

@@ -50,6 +50,12 @@ final class PendingPart {
   /** Those of its acknowledgement, once it has its results. */
   @Nullable Stamps stamps;
 
+  /** How much of its group's window it takes up. */
+  long windowBytes;
+
+  /** Whether it was last declined for a seal on its index. */
+  boolean sealed;
+
   /** The attempts that were not declined, and so may have been admitted. */
   private final Set<Long> open = new HashSet<>();
 
@@ -294,7 +300,9 @@ final class PendingPart {
   }
 
   private WriteResult.Failed refused() {
-    return WriteErrors.refused(part.group(), refusal == null ? obstacle : refusal);
+    return sealed
+        ? WriteErrors.SEALED
+        : WriteErrors.refused(part.group(), refusal == null ? obstacle : refusal);
   }
 
   /** A part with no writes has a result only if it fails. */
@@ -307,7 +315,7 @@ final class PendingPart {
       fail(refused());
       return;
     }
-    if (part.asksForLaterWrites() && done.receipt().items().contains(Receipt.Item.LATE)) {
+    if (part.seal() != null && done.receipt().items().contains(Receipt.Item.LATE)) {
       fail(WriteErrors.LATE);
       return;
     }

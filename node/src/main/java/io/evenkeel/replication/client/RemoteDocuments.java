@@ -8,6 +8,7 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
+import io.evenkeel.map.Seal;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.DocumentClient;
@@ -31,6 +32,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +120,12 @@ public final class RemoteDocuments implements DocumentClient {
   public CompletableFuture<Map<Integer, Stamps>> settleAll(
       long indexId, WriteOp.Arrival arrival, @Nullable DeleteQuery deleting, Permit permit) {
     return new Settlement(loop, writes, turns, indexId, arrival, deleting, permit).ofAll();
+  }
+
+  @Override
+  public CompletableFuture<?> confirm(
+      Seal seal, WriteOp.Arrival since, Set<Integer> excused, Permit permit) {
+    return new SealCheck(writes, seal, since, permit).start(loop, excused);
   }
 
   @Override

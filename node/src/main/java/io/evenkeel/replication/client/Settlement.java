@@ -37,9 +37,6 @@ final class Settlement {
   private final Map<Integer, WriteResult.Failed> failures = new TreeMap<>();
   private final Map<Integer, Stamps> starts = new TreeMap<>();
 
-  /** Fails as soon as one group finds the request late, which no silent group must hide. */
-  private final CompletableFuture<Map<Integer, Stamps>> late = new CompletableFuture<>();
-
   Settlement(
       Loop loop,
       WriteSender writes,
@@ -86,8 +83,7 @@ final class Settlement {
                 throw failed.values().iterator().next().toException();
               }
               return starts;
-            })
-        .applyToEither(late, first -> first);
+            });
   }
 
   /**
@@ -124,9 +120,6 @@ final class Settlement {
             settled -> {
               if (WriteErrors.DEFERRED.equals(settled.failure())) {
                 return settle(named, group, depth, ids);
-              }
-              if (WriteErrors.LATE.equals(settled.failure())) {
-                late.completeExceptionally(WriteErrors.LATE.toException());
               }
               failures.computeIfAbsent(named, _ -> settled.failure());
               starts.computeIfAbsent(group, _ -> settled.start());

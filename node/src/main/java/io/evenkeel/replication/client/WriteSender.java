@@ -4,6 +4,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
+import io.evenkeel.map.Seal;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
@@ -171,6 +172,7 @@ final class WriteSender {
             Stage.FRESH,
             request,
             loop.nowNanos() + 1,
+            null,
             null);
     return send(part, ops.stream().mapToLong(WriteOp::bytes).sum(), permit, history).results;
   }
@@ -204,7 +206,8 @@ final class WriteSender {
                 Stage.FRESH,
                 request,
                 null,
-                deleting),
+                deleting,
+                null),
             bytes,
             permit,
             new History(false, 0, loop.nowNanos(), loop.nowNanos()));
@@ -217,6 +220,36 @@ final class WriteSender {
           return new Settled(
               failed.isUnknown() ? WriteErrors.refused(group, Obstacle.NOT_LEADER) : failed, null);
         });
+  }
+
+  /**
+   * Asks a leader to confirm a seal, ahead of the writes that wait. It has a result only if it
+   * fails, and is deferred if the group has split.
+   */
+  CompletableFuture<List<WriteResult>> ask(
+      int group, int depth, Seal seal, WriteOp.Arrival since, Permit permit) {
+    var request = new RequestId(router, nextNumber++);
+    var part =
+        new Part(
+            request,
+            group,
+            depth,
+            seal.indexIds().getFirst(),
+            new long[0],
+            List.of(),
+            List.of(),
+            since,
+            false,
+            Stage.FRESH,
+            request,
+            null,
+            null,
+            seal);
+    long now = loop.nowNanos();
+    var pending = new PendingPart(part, 0, permit, new History(false, 0, now, now), now);
+    start(pending);
+    sweepSoon();
+    return pending.results;
   }
 
   private PendingPart send(Part part, long bytes, Permit permit, History history) {
@@ -233,11 +266,15 @@ final class WriteSender {
     window.waiting.add(pending);
     countQueued(part, 1);
     fill(window);
+    sweepSoon();
+    return pending;
+  }
+
+  private void sweepSoon() {
     if (!sweeping) {
       sweeping = true;
       loop.schedule(Timing.TICK, this::sweep);
     }
-    return pending;
   }
 
   private CompletableFuture<List<WriteResult>> inquire(PendingPart whole, int half, int depth) {
@@ -267,12 +304,17 @@ final class WriteSender {
       } else if (loop.nowNanos() - pending.createdNanos > patience) {
         pending.fail(WriteErrors.refused(pending.part.group(), Obstacle.OVERLOADED));
       } else {
-        window.bytes += pending.bytes;
-        pending.start(loop.nowNanos());
-        active.put(pending.part.request(), pending);
-        sendSoon(pending);
+        start(pending);
       }
     }
+  }
+
+  private void start(PendingPart pending) {
+    pending.windowBytes = pending.bytes;
+    windowOf(pending).bytes += pending.bytes;
+    pending.start(loop.nowNanos());
+    active.put(pending.part.request(), pending);
+    sendSoon(pending);
   }
 
   private String account(PendingPart pending) {
@@ -286,8 +328,13 @@ final class WriteSender {
     slowWrites.note(loop.nowNanos() - pending.calledNanos, () -> account(pending));
     active.remove(pending.part.request());
     unsent.remove(pending);
+    leaveWindow(pending);
+  }
+
+  private void leaveWindow(PendingPart pending) {
     Window window = windowOf(pending);
-    window.bytes -= pending.bytes;
+    window.bytes -= pending.windowBytes;
+    pending.windowBytes = 0;
     fill(window);
   }
 
@@ -406,6 +453,12 @@ final class WriteSender {
                     loop.nowNanos());
             if (obstacle == Obstacle.BUSY) {
               crowdedOut(pending);
+            }
+            pending.sealed =
+                obstacle == Obstacle.OVERLOADED
+                    && Seal.indexesIn(maps.current().registry()).contains(pending.part.indexId());
+            if (pending.sealed) {
+              leaveWindow(pending); // Its leader keeps none of it, and other indexes must go on.
             }
             // The sweep takes those that pause for longer, and so sends them together.
             if (pause < Timing.TICK.toNanos()) {

@@ -1,7 +1,5 @@
 package io.evenkeel.replication.log;
 
-import static java.util.Objects.requireNonNull;
-
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Seal;
 import io.evenkeel.replication.ClientMessage.Obstacle;
@@ -114,9 +112,17 @@ public final class Admissions {
     }
     Sent sending = clocks.date(attempt, host.now());
     var offers = new ArrayList<Offer>();
-    var declined = new ArrayList<Verdict>();
+    var verdicts = new ArrayList<Verdict>();
     for (Part sent : attempt.parts()) {
       Leader leader = leaderFor(sent);
+      if (leader != null && sent.seal() != null) {
+        Dates dates = leader.datesOf(attempt, sent, sending, leader.clockNanos());
+        verdicts.add(
+            host.map.version() < attempt.mapVersion()
+                ? new Verdict.Declined(sent.request(), Obstacle.NOT_LEADER) // It may lack the seal.
+                : leader.lastWrites.answer(sent, dates));
+        continue;
+      }
       Obstacle obstacle =
           leader == null
               ? Obstacle.NOT_LEADER
@@ -126,11 +132,11 @@ public final class Admissions {
                   part -> offers.add(new Offer(from, attempt, sending, part, leader)),
                   part -> queue(from, attempt.withoutParts(), sending, part, leader));
       if (obstacle != null) {
-        declined.add(new Verdict.Declined(sent.request(), obstacle));
+        verdicts.add(new Verdict.Declined(sent.request(), obstacle));
       }
     }
-    if (!declined.isEmpty()) {
-      reply(from, attempt.attempt(), declined);
+    if (!verdicts.isEmpty()) {
+      reply(from, attempt.attempt(), verdicts);
     }
     if (!offers.isEmpty()) {
       begin(offers);
@@ -171,6 +177,9 @@ public final class Admissions {
         || (part == null && leader.member.log().receipt(sent.request()) != null)) {
       taken.accept(sent);
       return null;
+    }
+    if (isSealed(sent) && leader.member.log().receipt(sent.original()) == null) {
+      return Obstacle.OVERLOADED; // Before it is kept, which would take other indexes' room.
     }
     boolean allKept = part != null && sent.ops().isEmpty();
     Obstacle obstacle = leader.admits() ? leader.workload.obstacle(sent, host.now()) : null;
@@ -302,17 +311,6 @@ public final class Admissions {
 
   private @Nullable Obstacle raiseBarrier(
       Leader leader, Part part, Dates dates, Consumer<Verdict> router) {
-    if (part.asksForLaterWrites() && isSealed(part)) {
-      Dates.Verdict verdict =
-          leader.lastWrites.judge(part.indexId(), requireNonNull(part.settler()), dates);
-      if (verdict == Dates.Verdict.VAGUE) {
-        return Obstacle.VAGUE;
-      } else if (verdict == Dates.Verdict.LATE) {
-        var refusal = new Receipt(part.request(), List.of(Receipt.Item.LATE));
-        router.accept(new Verdict.Done(refusal, 0, null, null));
-        return null;
-      }
-    }
     long lastLoggedAt = leader.member.log().lastMarks().clockNanos();
     Stamps start =
         part.settler() == null || !part.settlesAll()
@@ -350,25 +348,23 @@ public final class Admissions {
     if (isOutdated(part)) {
       return Obstacle.OLD_MAPPING;
     }
-    if (part.asksForLaterWrites() && host.map.version() < attempt.mapVersion()) {
-      return Obstacle.NOT_LEADER; // It may lack the seal.
-    }
     if (!leader.admits()) {
       return Obstacle.TOO_FEW_REPLICAS;
     }
-    if (isSealed(part) && !part.isBarrier()) {
-      return Obstacle.OVERLOADED; // Its router sends it again for longer than a seal stands.
+    if (isSealed(part)) {
+      return Obstacle.OVERLOADED;
     }
     boolean backlog = leader.member.log().unappliedBytes() > GROUP_BACKLOG_BYTES;
     return backlog || leader.congested() ? Obstacle.OVERLOADED : null;
   }
 
+  /** Whether a seal holds it back. Its router sends it again for longer than a seal stands. */
   private boolean isSealed(Part part) {
     if (sealedAsOfVersion != host.map.version()) {
       sealed = Seal.indexesIn(host.map.registry());
       sealedAsOfVersion = host.map.version();
     }
-    return sealed.contains(part.indexId());
+    return sealed.contains(part.indexId()) && !part.isBarrier();
   }
 
   private boolean hasMapping(Part part) {
@@ -481,7 +477,7 @@ public final class Admissions {
 
     void logged(Receipt receipt) {
       logged = true;
-      leader.lastWrites.note(part, dates());
+      leader.lastWrites.note(part.indexId(), leader.clockNanos());
       Waitlist waitlist = waitlists.isEmpty() ? null : waitlists.get(new Lane(part));
       if (waitlist != null) {
         waitlist.logged(part);

@@ -1,44 +1,49 @@
 package io.evenkeel.replication.log;
 
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
-import io.evenkeel.replication.WriteOp;
-import io.evenkeel.replication.log.Dates.Verdict;
+import io.evenkeel.replication.ClientMessage.Verdict;
+import io.evenkeel.store.Receipt;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 
-/** For each index, the latest request whose writes a leader has logged. Confined to the loop. */
+/** When a leader last logged a part for each index, on the group's clock. Confined to the loop. */
 final class LastWrites {
-  private final Map<Long, Asked> byIndex = new HashMap<>();
+  private final Map<Long, Long> byIndex = new HashMap<>();
 
-  /** Stands for what earlier leaders have logged, in any index. */
-  private final Asked inherited;
+  /** That of the last entry of earlier leaders, which may be of any index. */
+  private final long inherited;
 
-  /** It takes the time of the log's last entry, on the group's clock. */
   LastWrites(long lastLoggedAt) {
-    inherited = new Asked(lastLoggedAt, 0, 0);
+    inherited = lastLoggedAt;
   }
 
-  void note(Part part, Dates dates) {
-    if (part.settler() != null) {
-      note(part.indexId(), dates.asked(part.settler()));
+  void note(long indexId, long now) {
+    byIndex.put(indexId, now);
+  }
+
+  /**
+   * Answers a part that has a seal, once this server's map has that too. It need not ask the
+   * followers. This log has every entry that an earlier leader can commit, and a later one comes
+   * with a later map.
+   */
+  Verdict answer(Part question, Dates dates) {
+    long last =
+        requireNonNull(question.seal()).indexIds().stream()
+            .mapToLong(id -> byIndex.getOrDefault(id, inherited))
+            .max()
+            .orElseThrow();
+    Dates.Verdict verdict = dates.judge(requireNonNull(question.settler()), new Asked(last, 0, 0));
+    if (verdict == Dates.Verdict.VAGUE) {
+      return new Verdict.Declined(question.request(), Obstacle.VAGUE);
     }
-    for (WriteOp op : part.ops()) {
-      if (!op.onlyAsks()) {
-        note(part.indexId(), dates.asked(op.arrival()));
-      }
-    }
-  }
-
-  private void note(long indexId, Asked asked) {
-    byIndex.merge(indexId, asked, (old, next) -> next.likely() > old.likely() ? next : old);
-  }
-
-  /** Whether a request that came after this one may have written to the index. */
-  Verdict judge(long indexId, WriteOp.Arrival request, Dates dates) {
-    return dates
-        .judge(request, inherited)
-        .and(dates.judge(request, byIndex.getOrDefault(indexId, inherited)));
+    List<Receipt.Item> refusal =
+        verdict == Dates.Verdict.IN_TIME ? List.of() : List.of(Receipt.Item.LATE);
+    return new Verdict.Done(new Receipt(question.request(), refusal), 0, null, null);
   }
 
   void keepOnly(LongPredicate exists) {

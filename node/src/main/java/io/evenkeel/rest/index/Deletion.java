@@ -1,21 +1,25 @@
 package io.evenkeel.rest.index;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.Intent;
+import io.evenkeel.map.Replica;
 import io.evenkeel.map.Seal;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Arrived;
-import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import java.time.Duration;
-import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,21 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Deletion implements AutoCloseable {
   /**
-   * A deletion that has its seal by then is <b>prompt</b>. It takes the writes that came within
-   * this time, or no index could be deleted under a feed, and goes on without a silent group.
+   * A deletion that has its seal by then is <b>prompt</b>. It takes the writes that were logged
+   * within this time, or no index could be deleted under a feed.
    */
   private static final Duration PROMPT = Duration.ofMillis(500);
-
-  private static final Duration PROMPT_PATIENCE = Duration.ofSeconds(1);
-
-  /** Any other needs every group, and so waits out a failover. */
-  private static final Duration PATIENCE = Duration.ofSeconds(4);
-
-  private enum Answer {
-    NO_LATER_WRITE,
-    LATER_WRITE,
-    NONE
-  }
 
   private final Coordination coordination;
   private final DocumentClient documents;
@@ -58,9 +51,7 @@ final class Deletion implements AutoCloseable {
    */
   Command.@Nullable ChangeIndexes sealed(
       Command.ChangeIndexes command, Intent intent, Permit permit) {
-    if (command.deleted().isEmpty()
-        || !coordination.map().laidOut()
-        || coordination.map().featureLevel() < Seal.LEVEL) {
+    if (command.deleted().isEmpty() || coordination.map().featureLevel() < Seal.LEVEL) {
       return command;
     }
     if (seal != null && seal.indexIds().containsAll(command.deleted())) {
@@ -76,49 +67,59 @@ final class Deletion implements AutoCloseable {
       close();
       return null;
     }
-    requireNoLaterWrite(next.indexIds(), permit);
+    requireNoLaterWrite(next, permit);
     return command.under(next);
   }
 
-  private void requireNoLaterWrite(List<Long> indexIds, Permit permit) {
+  /** A silent group may be cut off with another router, and acknowledging writes. */
+  private void requireNoLaterWrite(Seal standing, Permit permit) {
+    ClusterMap map = coordination.map(); // Before the clock is read.
     long waited = Platform.nanoTime() - request.nanos() + request.heldNanos();
     boolean prompt = waited <= PROMPT.toNanos();
-    var from =
+    var since =
         new WriteOp.Arrival(
             request.nanos() + (prompt ? PROMPT.toNanos() : 0), true, request.heldNanos());
-    Duration patience = prompt ? PROMPT_PATIENCE : PATIENCE;
-    List<Answer> answers =
-        Futures.all(indexIds.stream().map(id -> ask(id, from, patience, permit)).toList()).join();
-    if (answers.contains(Answer.LATER_WRITE)) {
-      throw ApiException.overloaded(
-          "the deletion was held up, and a later request may have written to the index; it was not applied");
-    }
-    if (answers.contains(Answer.NONE) && !prompt) {
-      throw ApiException.blocked(
-          "the deletion was held up, and some group does not say whether a later request has written to the index; it was not applied");
-    }
-  }
-
-  private CompletableFuture<Answer> ask(
-      long indexId, WriteOp.Arrival from, Duration patience, Permit permit) {
-    var answer = new CompletableFuture<Answer>();
-    Permit awaited = permit.and(() -> answer.isDone() ? Permit.State.ENDED : Permit.State.HOLDS);
+    var refusal = new CompletableFuture<Optional<ApiException>>();
+    Permit awaited = permit.and(() -> refusal.isDone() ? Permit.State.ENDED : Permit.State.HOLDS);
     var _ =
         documents
-            .settleAll(indexId, from, null, awaited)
-            .whenComplete((_, failure) -> answer.complete(answerOf(failure)));
-    return Platform.orElse(answer, Answer.NONE, patience);
+            .confirm(standing, since, prompt ? stoppedGroups(map) : Set.of(), awaited)
+            .whenComplete(
+                (_, failure) ->
+                    refusal.complete(Optional.ofNullable(failure).map(Deletion::refusal)));
+    Optional<ApiException> found =
+        Platform.orElse(refusal, Optional.of(unconfirmed()), Seal.PATIENCE).join();
+    if (found.isPresent()) {
+      permit.require();
+      throw found.get();
+    }
   }
 
-  private static Answer answerOf(@Nullable Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    if (cause instanceof ApiException e && e.reason().equals(WriteErrors.LATE.reason())) {
-      return Answer.LATER_WRITE;
-    }
-    // If another request has deleted the index, the coordinators will say so.
-    return cause == null || (cause instanceof ApiException e && e.status() == 404)
-        ? Answer.NO_LATER_WRITE
-        : Answer.NONE;
+  /**
+   * Those whose in-sync runs have all been replaced or declared lost. Only a later map starts one.
+   */
+  private static Set<Integer> stoppedGroups(ClusterMap map) {
+    return map.groups().stream()
+        .filter(group -> group.inSync().stream().allMatch(run -> hasEnded(run, map)))
+        .map(Group::id)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean hasEnded(Replica run, ClusterMap map) {
+    ServerInfo server = map.server(run.server());
+    return server.state() == ServerInfo.State.GONE || !server.replica().equals(run);
+  }
+
+  private static ApiException refusal(Throwable failure) {
+    return failure instanceof ApiException e && e.reason().equals(WriteErrors.LATE.reason())
+        ? ApiException.overloaded(
+            "the deletion was held up, and a later request may have written to the index; it was not applied")
+        : unconfirmed();
+  }
+
+  private static ApiException unconfirmed() {
+    return ApiException.blocked(
+        "some group does not answer, and may still be taking writes to the index; the deletion was not applied. Start its servers, or use declare-lost if they are gone for good");
   }
 
   private boolean stands(Seal own) {

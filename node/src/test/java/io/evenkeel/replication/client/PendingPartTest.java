@@ -29,6 +29,7 @@ class PendingPartTest {
               Stage.FRESH,
               new RequestId(1, 1),
               null,
+              null,
               null),
           0,
           Permit.ALWAYS,

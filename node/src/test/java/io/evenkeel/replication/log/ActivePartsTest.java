@@ -70,6 +70,7 @@ class ActivePartsTest {
         Stage.FRESH,
         request,
         null,
+        null,
         null);
   }
 }

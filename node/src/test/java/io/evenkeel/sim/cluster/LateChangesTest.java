@@ -246,16 +246,30 @@ class LateChangesTest {
   }
 
   @Test
-  void onlyAPromptDeletionGoesOnWithoutAGroup() {
+  void aDeletionThatWaitsIsNotMadeWithoutAGroup() {
     play(
         () -> {
-          run.cluster.servers.subList(0, 2).forEach(ServerProcess::kill);
+          run.cluster.servers.forEach(ServerProcess::kill);
 
           assertThat(race(Holdup.CUT_OFF, "DELETE /a").status()).isEqualTo(503);
-          run.pass(5);
-          assertThat(send(0, "DELETE /a").get().status()).isEqualTo(200);
           run.cluster.servers.forEach(ServerProcess::startIfDown);
           run.pass(20);
+        });
+  }
+
+  @Test
+  void aGroupsLastMemberAnswersForWhatTheOthersLogged() {
+    play(
+        () -> {
+          Runnable kill = () -> run.cluster.servers.subList(0, 2).forEach(ServerProcess::kill);
+
+          assertThat(race(Holdup.CUT_OFF, "DELETE /a", kill, "PUT /a/_doc/1 {}").status())
+              .isEqualTo(429);
+          run.pass(5);
+          assertThat(send(0, "DELETE /b").get().status()).isEqualTo(200);
+          run.cluster.servers.forEach(ServerProcess::startIfDown);
+          run.pass(20);
+          assertThat(send(1, "GET /a/_doc/1").get().status()).isEqualTo(200);
         });
   }
 
