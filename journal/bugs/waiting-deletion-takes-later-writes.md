@@ -16,11 +16,10 @@ A [reindex](given-up-reindex-overwrites-later-writes.md) has the same flaw.
 | A seal with a lease in every group's log | The lease must span a leader's change and the coordinators' clock. |
 | A seal in the map, on which the deletion is conditional | Chosen. A late commit is harmless, so the time after which a seal is lifted matters only to the writes that wait. |
 
-**Fix.** The router puts a seal in the map's registry. Leaders that have it hold writes to the index back, and answer a barrier with whether a later request has written to it. The coordinators take the deletion only while that seal stands.
+**Fix.** The router puts a seal in the map's registry. Leaders that have it hold writes to the index back, and say whether a later request has written to it. The coordinators take the deletion only while that seal stands.
 [The manual](../../docs/indexes.md#deleting-an-index) has the times.
 
-**What is left.** A prompt deletion takes the writes of its first half second, which lets an index be deleted under a feed. It also goes on without a silent group, which lets one be deleted while a group is down.
-If that group is in fact running, cut off with another router, it acknowledges writes until it gets the map. Nobody can tell it from a dead one.
+**What is left.** A prompt deletion takes the writes of its first half second, [which no design can avoid](../deleting-an-index.md#a-hidden-close-in-the-first-half-second) if an index is to be deleted under a feed. At first it also [went on without a silent group](deletion-passes-a-cut-off-group.md).
 At feature level 16 there are no seals.
 
-**Test.** `LateChangesTest.aDeletionThatWaitsTakesNoLaterWrite`, and the five that follow it.
+**Test.** `LateChangesTest.aDeletionThatWaitsTakesNoLaterWrite`, and the six that follow it.

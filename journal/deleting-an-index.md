@@ -1,0 +1,66 @@
+# A deletion needs every group, and two things about it cannot be had
+
+## What a client may rely on
+
+1. A deletion never erases a write that was sent after its client was answered, or gave up.
+2. A deletion that got a 429 or 503 erases nothing.
+3. A write that is sent while the deletion's client still waits may be ordered before it, as in OpenSearch.
+
+The [seals](bugs/waiting-deletion-takes-later-writes.md) were written for the first. These histories were tried against them:
+
+| History | Before | Now |
+|---|---|---|
+| The servers are cut off with another router. The deletion is answered, and its client writes through that router. | Lost, for as long as the cut lasted | 503, and the write stays |
+| The deleting router reaches only the coordinators, and the seal does not reach the servers. Its client gives up unseen after 0.6 s, and writes. | Lost | Refused, and the write stays |
+| The client hangs up at any moment, and its router can see that | Kept | Kept |
+| The client gives up unseen after 0.5 s or more, and every group answers | Kept | Kept |
+| The client gives up unseen within 0.5 s, and its write is logged before the seal comes | Lost | Lost: [the first argument](#a-hidden-close-in-the-first-half-second) |
+| The coordinators lose their majority under a seal | Writes to that index wait, and [so did those to all others](bugs/sealed-writes-hold-up-other-indexes.md) | Only that index waits: [the second argument](#a-deletion-in-doubt) |
+| The feature level is 16 | As in `7b49efde` | The same, since its servers know no seal |
+
+## Why the rule holds
+
+A deletion commits only while its seal is in the map. Before it is sent, each group's leader confirms that it has a map with the seal, and has logged nothing for the index since the request came, or since 0.5 s later if the seal came by then.
+
+- That leader logs no more for the index until the seal is lifted, and then the deletion cannot commit.
+- An earlier leader commits only entries that this one has taken. Its log's last entry counts as a write to every index.
+- A later leader, or a half of a split, comes with a later map.
+- A group is not asked if, within those 0.5 s, the map shows that all its in-sync runs were replaced or declared lost. Only a later map can start it again.
+
+So every write that a deletion erases was logged before the leaders answered. The router asks the kernel about its client's connection after that, so a close that came before such a write stops the deletion.
+
+| Option for a silent group | Verdict |
+|---|---|
+| Go on after 1 s, as before | Loses writes. Nobody can tell a dead group from one that is cut off. |
+| Give leaders a lease from the coordinators, and outwait it | All writes would stop whenever the coordinators do. |
+| Need every group's barrier | A barrier needs two members, a search index that keeps up, and room in the router's window. Those are what an operator deletes an index to get back. |
+| Need every leader's word alone | Chosen. The last member of a group can give it. The cost is a 503 while a group has no leader and some of its servers might be running. |
+
+Leaders used to keep the date of each write's request, which cost a calculation for every write. They now keep the time of logging, which is never earlier. It also covers a bulk that began before the deletion and is still writing.
+
+## A hidden close in the first half second
+
+Take two runs. In both, `DELETE /jobs` reaches a router, and a write to `jobs` reaches another 20 ms later and is acknowledged before any leader has heard of the deletion. The deletion's connection stays open.
+
+- In the first, the write is a feed's, and the deleting client waits. It needs a 200, or no index could be deleted, or replaced by `remove_index`, under a feed.
+- In the second, the deleting client gave up after 15 ms behind a proxy, and sent the write. It needs a refusal.
+
+Every node gets the same bytes at the same times, so one of the two must fail. The write cannot be put after the deletion either: its reply may already have said `updated`, with a version of the old index.
+Making all writes wait in case a deletion is on its way only moves the line, and so does sending the seal faster. Only the length of the wait tells the runs apart, as the 10 ms do for two writes.
+
+We chose to serve the first run for 0.5 s and the second from then on. Refusing always would fail healthy clusters daily, to protect a client whose timeout is under 0.5 s. It is an assumption in the guarantees.
+
+## A deletion in doubt
+
+Take two runs. In both, every leader has confirmed a seal, the router has sent the deletion, and then the servers and another router hear no more from it or from the coordinators.
+
+- In the first, the coordinators died before they logged it. A write could be accepted.
+- In the second, they are behind a partition, have made it, and have answered its client. That client's next write must not be acknowledged into the old index.
+
+The servers see the same, so they must wait in both. This is the blocking of any atomic commit, and moving the decision to the groups would only move the wait to a group's failure.
+
+A router that has not yet sent its deletion could release the leaders itself. That was not built: the seal stands for milliseconds either side of that moment, and a second way to lift it would cover only the first part, and only if that router survives.
+
+## Tests
+
+`DeletionsTest` has the histories, and a seeded run under every fault, with splits, `remove_index` and the name's re-creation. The ordinary faults did not find the loss in 50 seeds, since they seldom cut servers off with a router for a whole deletion. So the run adds such a cut.
