@@ -38,6 +38,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A delete by query with `min_score` deleted listings that had not matched](delete-by-query-widens-as-it-goes.md) | Fixed |
 | [A delete through an alias went to the index that the alias had left](delete-through-switched-alias.md) | Fixed |
 | [Deleting another index let an earlier release's deleted listings return from a stale disk](deleted-index-voids-the-proof.md) | Fixed |
+| [A deletion went on without a group that was still taking writes](deletion-passes-a-cut-off-group.md) | Fixed |
 | [A repository that was registered early got no log](early-repository-never-logs.md) | Fixed |
 | [elasticdump's backup of a live index lacked untouched listings](elasticdump-stops-early.md) | Fixed |
 | [A returning server dropped changes at an equal version](equal-versions-hide-returning-edits.md) | Fixed |
@@ -437,6 +438,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router that could not reach the first server ranked nothing](router-cut-off-from-the-root.md) | Fixed |
 | [Routers ran out of memory in an overload](routers-run-out-of-memory.md) | Fixed |
 | [The scrub leaked a byte of memory for each byte that it read](scrub-leaks-memory.md) | Fixed |
+| [Writes that waited for a seal held up those to other indexes](sealed-writes-hold-up-other-indexes.md) | Fixed |
 | [Listings that shared many values stopped every index's writes](shared-values-stop-writes.md) | Fixed |
 | [Short patterns and repeated lookups took a router many seconds](short-searches-took-a-router-seconds.md) | Fixed |
 | [A frozen group still failed a very large read](silent-group-fails-reads-of-healthy-ids.md) | Fixed |
