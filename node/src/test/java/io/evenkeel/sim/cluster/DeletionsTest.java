@@ -74,7 +74,7 @@ class DeletionsTest {
           run.world.runFor(Duration.ofMillis(600));
 
           assertThat(put(1, "/a/_doc/later")).isEqualTo(201);
-          deletion.get();
+          var _ = deletion.get();
           run.world.filter((_, _, _) -> false);
           run.pass(20);
 
@@ -93,7 +93,7 @@ class DeletionsTest {
           closed.set(true);
 
           int status = put(1, "/a/_doc/later");
-          deletion.get();
+          var _ = deletion.get();
           run.pass(15);
 
           assertThat(status).isIn(201, 429);
