@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.replication.Trace.Sent;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.store.Disk;
@@ -142,7 +143,8 @@ public sealed interface PeerMessage extends Message {
       boolean wantsSearchable,
       long rollCall,
       boolean wantsAnswer,
-      @Since(16) List<DeleteAge> deletes)
+      @Since(16) List<DeleteAge> deletes,
+      @Since(Trace.LEVEL) @Nullable Sent traces)
       implements GroupMessage {
     public Append {
       deletes = Objects.requireNonNullElse(deletes, List.of());

@@ -69,14 +69,14 @@ class HeldUpWritesTest {
   }
 
   @Test
-  void aNewLeaderRefusesOnlyTheIdsThatWereWrittenMeanwhile() {
+  void aNewLeaderSupersedesOnlyTheIdsThatWereWrittenMeanwhile() {
     List<WriteOp> edits = arrivedEdits();
     rig.run(0.3);
     written(write(rig.otherRouter, delete("a")));
     rig.kill(rig.leader());
     rig.run(5);
 
-    assertThat(sendWhileOnlyTheFirstIsLate(edits)).isEqualTo(WriteErrors.LATE);
+    superseded(sendWhileOnlyTheFirstIsLate(edits));
   }
 
   @Test

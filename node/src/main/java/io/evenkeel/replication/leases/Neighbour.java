@@ -75,6 +75,7 @@ final class Neighbour {
   private final ArrayDeque<Grant> awaitingMap = new ArrayDeque<>();
   private @Nullable LeaseRequest theirRequest;
   private @Nullable LeaseRequest lastGranted;
+  private long arrivedNanos;
   private long receivedNanos;
   private long resumedNanos;
 
@@ -96,6 +97,12 @@ final class Neighbour {
     return theirRequest == null || hungUp ? 0 : theirRequest.pairNanos() - Timing.PAIR_LEASE;
   }
 
+  /** A time that its clock has passed, if it has been heard. */
+  @Nullable Long clockHasPassed(long nowNanos) {
+    long elapsed = nowNanos - arrivedNanos;
+    return theirRequest == null ? null : theirRequest.nanos() + elapsed - Timing.drift(elapsed);
+  }
+
   /** Notes that this server has just come out of a stall of that length. */
   void excuse(long stallNanos, long nowNanos) {
     excusedNanos += stallNanos;
@@ -114,10 +121,11 @@ final class Neighbour {
     return theirRequest;
   }
 
-  void heard(Heartbeat beat, long nowNanos) {
+  void heard(Heartbeat beat, long arrivedNanos, long nowNanos) {
     if (theirRequest == null || beat.asked().nanos() - theirRequest.nanos() >= 0) {
       theirRequest = beat.asked();
       receivedNanos = nowNanos;
+      this.arrivedNanos = arrivedNanos;
       health = beat.health();
       stuckSinceNanos = stuck ? stuckSinceNanos : nowNanos;
       stuck = beat.stuck();

@@ -213,12 +213,13 @@ public final class Neighbours {
             late));
   }
 
-  public void receive(Heartbeat beat) {
+  /** Takes a heartbeat, which may have waited here since that time. */
+  public void receive(Heartbeat beat, long arrivedNanos) {
     Neighbour peer = peers.get(beat.from());
     if (peer == null || beat.toBoot() != self.bootId() || peer.health == Health.STOPPED) {
       return;
     }
-    peer.heard(beat, clock.nowNanos());
+    peer.heard(beat, arrivedNanos, clock.nowNanos());
     LeaseRequest granted = beat.granted();
     if (granted != null) {
       long shared = patience.sharedNanos();
@@ -305,6 +306,12 @@ public final class Neighbours {
       patient = Math.min(patient, peer.held.pairNanos() - peer.answeredNanos - Timing.PAIR_LEASE);
     }
     return now - peer.answeredNanos - Math.max(peer.excusedNanos, patient);
+  }
+
+  /** A time that the peer's own clock has passed by now, if one is known. */
+  public @Nullable Long clockHasPassed(Replica replica) {
+    Neighbour peer = peers.get(replica);
+    return peer == null ? null : peer.clockHasPassed(clock.nowNanos());
   }
 
   /** How many neighbours have answered one of the last few heartbeats. */

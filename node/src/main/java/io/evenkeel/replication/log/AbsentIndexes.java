@@ -2,6 +2,7 @@ package io.evenkeel.replication.log;
 
 import static io.evenkeel.replication.Condition.NoIndex.INDEX_ID;
 
+import io.evenkeel.replication.Asked;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.replication.ClientMessage.Part;

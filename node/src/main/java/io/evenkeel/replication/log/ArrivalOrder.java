@@ -1,5 +1,6 @@
 package io.evenkeel.replication.log;
 
+import io.evenkeel.replication.Asked;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.Versions;

@@ -2,6 +2,7 @@ package io.evenkeel.replication.log;
 
 import static io.evenkeel.replication.Timing.ARRIVAL_TICK;
 
+import io.evenkeel.replication.Asked;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp.Arrival;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A member's side of the log for one epoch in which it does not lead. */
 public final class Follower {
   private final Member member;
+  private final Trail trail;
 
   /** The last position known to match this epoch's leader, or -1. */
   private long matched = -1;
@@ -26,7 +27,8 @@ public final class Follower {
   private boolean wantsSearchable;
   private long rollCall;
 
-  public Follower(Member member) {
+  public Follower(Member member, Trail trail) {
+    this.trail = trail;
     this.member = member;
   }
 
@@ -81,6 +83,9 @@ public final class Follower {
         }
         member.host.history.append(log, live);
       }
+    }
+    if (append.traces() != null) {
+      trail.add(append.traces(), matched);
     }
     matched = Math.max(matched, after + entries.size());
     member.witnesses().learn(Math.min(append.committed(), matched));

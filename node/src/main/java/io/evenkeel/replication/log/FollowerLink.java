@@ -33,6 +33,7 @@ final class FollowerLink {
   }
 
   final Replica replica;
+  private final Leader leader;
   private final Member member;
   private final Host host;
   private final CopyBudget copies;
@@ -61,9 +62,10 @@ final class FollowerLink {
   boolean fenced;
   boolean pledged;
 
-  FollowerLink(Member member, Replica replica, CopyBudget copies) {
+  FollowerLink(Leader leader, Replica replica, CopyBudget copies) {
     this.copies = copies;
-    this.member = member;
+    this.leader = leader;
+    member = leader.member;
     this.replica = replica;
     host = member.host;
     madeNanos = host.now();
@@ -190,7 +192,8 @@ final class FollowerLink {
             wantsSearchable,
             rollCall,
             entries.isEmpty() && purpose != Purpose.NOTICE,
-            answeredCall < rollCall || durable < 0 ? member.deletes.ages(host.now()) : List.of()));
+            answeredCall < rollCall || durable < 0 ? member.deletes.ages(host.now()) : List.of(),
+ entries.isEmpty() ? null : leader.tracesFor(replica, previous.position(), sent)));
   }
 
   void receive(GroupMessage message) {

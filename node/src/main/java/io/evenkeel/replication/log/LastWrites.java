@@ -2,6 +2,7 @@ package io.evenkeel.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.replication.Asked;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Verdict;

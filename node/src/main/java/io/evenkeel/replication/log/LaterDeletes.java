@@ -1,5 +1,6 @@
 package io.evenkeel.replication.log;
 
+import io.evenkeel.replication.Asked;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Condition;

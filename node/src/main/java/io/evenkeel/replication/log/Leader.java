@@ -2,6 +2,7 @@ package io.evenkeel.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.replication.Trace;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Replica;
@@ -91,7 +92,7 @@ public final class Leader implements Leading {
   private boolean flushDue;
   private boolean closed;
 
-  public Leader(Member member, CopyBudget copies) {
+  public Leader(Member member, CopyBudget copies, Trail trail) {
     this.copies = copies;
     this.member = member;
     host = member.host;
@@ -100,6 +101,7 @@ public final class Leader implements Leading {
     reassuredNanos = host.now();
     workload = new ActiveParts(host.now());
     clockOffset = log.lastMarks().clockNanos() - log.lastTakenNanos();
+    trail.handTo(footprints, clockOffset);
     barriers = new Barriers(clockNanos());
     recent = new RecentStamps(barriers.leadsSince);
     absent = new AbsentIndexes(this);
@@ -139,7 +141,7 @@ public final class Leader implements Leading {
         .forEach(FollowerLink::close);
     links.keySet().retainAll(wanted);
     wanted.forEach(
-        replica -> links.computeIfAbsent(replica, _ -> new FollowerLink(member, replica, copies)));
+        replica -> links.computeIfAbsent(replica, _ -> new FollowerLink(this, replica, copies)));
     links.values().forEach(link -> link.call(rollCalls));
     needed = peers.stream().map(peer -> requireNonNull(links.get(peer))).toList();
   }
@@ -284,6 +286,13 @@ public final class Leader implements Leading {
         groupTime(sent.byNanos()),
         clockNanos(),
         cameAt);
+  }
+
+  /** What a follower is to be told of those entries, if anything. */
+  Trace.@Nullable Sent tracesFor(Replica follower, long after, long last) {
+    List<Trace> traces = footprints.traces(after, last);
+    Long sentAfter = traces.isEmpty() ? null : host.neighbours.clockHasPassed(follower);
+    return sentAfter == null ? null : new Trace.Sent(traces, clockNanos(), sentAfter);
   }
 
   /** The group's clock. */

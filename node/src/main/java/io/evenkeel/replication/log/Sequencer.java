@@ -168,7 +168,7 @@ final class Sequencer {
     Footprint footprint = leader.footprints.of(id, stored);
     Stamps touched = dates.touched(request, stored.stamps(), order.isLast(request, footprint));
     var step = new Footprint.Step(request.fields(), plain, false, dates.asked(request), commit());
-    leader.footprints.put(id, footprint.after(step, touched));
+    leader.footprints.log(id, stored, step, touched);
     written.put(stored.id(), stored.withStamps(touched));
     edits.add(new Edit.Touch(part.indexId(), stored.hash(), stored.id(), touched));
     analyses.add(Change.UNANALYSED);
@@ -251,7 +251,7 @@ final class Sequencer {
     edits.add(new Edit.Write(after, first));
     analyses.add(op.analysis());
     leader.recent.add(op.indexId(), hash, after.stamps());
-    leader.footprints.put(id, footprintAfter(footprint, op, after));
+    leader.footprints.log(id, before, footstep(op), after.stamps());
     leader.barriers.raise(id, dates.cameAt());
     return new Receipt.Item(
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
@@ -277,9 +277,8 @@ final class Sequencer {
     return leader.footprints.of(new ListingId(op.indexId(), op.id()), stored);
   }
 
-  private Footprint footprintAfter(Footprint before, WriteOp op, Listing written) {
-    return before.after(
-        Footprint.Step.of(op, dates.asked(op.arrival()), commit()), written.stamps());
+  private Footprint.Step footstep(WriteOp op) {
+    return Footprint.Step.of(op, dates.asked(op.arrival()), commit());
   }
 
   private Listing versionAfter(
@@ -319,7 +318,7 @@ final class Sequencer {
           versionAfter(replaced, footprint, run.last, hash, seqNo, Owner.of(Owner.NOBODY));
       cost += Rerun.cost(run.following.getFirst());
       WriteOp next = Rerun.on(latest, run.following.getFirst());
-      Footprint left = footprintAfter(footprint, run.last, latest);
+      Footprint left = footprint.after(footstep(run.last), latest.stamps());
       if (refused.contains(next.chain()) || !isInTime(next, left)) {
         break;
       }

@@ -63,6 +63,8 @@ import org.slf4j.LoggerFactory;
 
 /** A server's part in all of its groups. Its public methods may be called from any thread. */
 public final class Replication implements ShareGuard, Mover {
+  private record Arrived(Heartbeat beat, long nanos) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
 
   private final ReplicationParts parts;
@@ -73,7 +75,7 @@ public final class Replication implements ShareGuard, Mover {
   private final Reads reads;
   private final Admissions admissions;
   private final Refreshes refreshes;
-  private final Queue<Heartbeat> heartbeats = new ConcurrentLinkedQueue<>();
+  private final Queue<Arrived> heartbeats = new ConcurrentLinkedQueue<>();
 
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -316,7 +318,7 @@ public final class Replication implements ShareGuard, Mover {
     parts.maps().heard(from, beat.mapVersion());
     if (!stopped.isDone()) {
       // The next task takes it, and a tick is never far off. An idle loop is not woken for it.
-      heartbeats.add(beat);
+      heartbeats.add(new Arrived(beat, host.now()));
       if (beat.health() == Health.STOPPED) {
         loop.execute(groups::tick); // Writes wait until it is evicted.
       }
@@ -330,8 +332,8 @@ public final class Replication implements ShareGuard, Mover {
   }
 
   private void pulse() {
-    for (Heartbeat beat; (beat = heartbeats.poll()) != null; ) {
-      host.neighbours.receive(beat);
+    for (Arrived each; (each = heartbeats.poll()) != null; ) {
+      host.neighbours.receive(each.beat, each.nanos);
     }
     host.neighbours.pulse();
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.replication.server;
 
+import io.evenkeel.replication.log.Trail;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Probe;
@@ -62,6 +63,7 @@ final class Roles {
   private final Discard discard;
   private final MoveMeter moves;
   private final StallWatch syncs;
+  private final Trail trail = new Trail();
   private final Runnable advance = this::advance;
   private volatile @Nullable Leader leader;
   private Follower follower;
@@ -83,12 +85,12 @@ final class Roles {
     resignation = new Resignation(member, this::resign);
     discard = new Discard(member);
     moves = new MoveMeter(member);
-    follower = new Follower(member);
+    follower = new Follower(member, trail);
     copy = new CopyReceiver(member, this::copied);
   }
 
   private void copied() {
-    follower = new Follower(member);
+    follower = new Follower(member, trail);
     if (member.shouldLead() || mustSplit()) {
       adopt(member.group());
     }
@@ -138,7 +140,7 @@ final class Roles {
     }
     boolean newEpoch = member.adopt(group);
     if (newEpoch) {
-      follower = new Follower(member);
+      follower = new Follower(member, trail);
       LOG.debug("Group {} is at epoch {} with {}", member.id, group.epoch(), group.inSyncServers());
     }
     if (!member.inSync()) {
@@ -155,7 +157,7 @@ final class Roles {
         return;
       }
       member.startLeading();
-      leader = new Leader(member, copies);
+      leader = new Leader(member, copies, trail);
       leader.beginEpoch();
     } else if (newEpoch) {
       leader.beginEpoch();

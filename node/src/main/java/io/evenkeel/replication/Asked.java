@@ -1,4 +1,4 @@
-package io.evenkeel.replication.log;
+package io.evenkeel.replication;
 
 import io.evenkeel.store.Stamps;
 
@@ -11,18 +11,23 @@ import io.evenkeel.store.Stamps;
  * @param routerNanos the same on that router's clock
  * @param heldNanos how much earlier its client may have made it
  */
-record Asked(long likely, long by, long router, long routerNanos, long heldNanos) {
-  Asked(long by, long router, long routerNanos) {
+public record Asked(long likely, long by, long router, long routerNanos, long heldNanos) {
+  public Asked(long by, long router, long routerNanos) {
     this(by, by, router, routerNanos, 0);
   }
 
   /** That of the last of the requests that left these stamps. */
-  static Asked of(Stamps stamps) {
+  public static Asked of(Stamps stamps) {
     return new Asked(stamps.askedAt(), stamps.router(), stamps.routerNanos());
   }
 
+  /** The same, if it may have been made that much earlier still. */
+  public Asked heldFor(long nanos) {
+    return new Asked(likely, by, router, routerNanos, heldNanos + nanos);
+  }
+
   /** Whether no request is earlier than the other without being earlier than this too. */
-  boolean follows(Asked other) {
+  public boolean follows(Asked other) {
     boolean sameRouter = router == other.router && router != 0;
     return sameRouter
         ? routerNanos - other.routerNanos >= 0 && by >= other.likely
