@@ -127,6 +127,7 @@ public sealed interface PeerMessage extends Message {
    * @param rollCall rises whenever the leader wants to know that the follower still follows it
    * @param wantsAnswer whether to report even what was reported before, which may have been lost
    * @param deletes sent until the follower has answered in this epoch, and the last roll call
+   * @param covered all other members, who are two or more, have released this position
    */
   record Append(
       int group,
@@ -144,10 +145,12 @@ public sealed interface PeerMessage extends Message {
       long rollCall,
       boolean wantsAnswer,
       @Since(16) List<DeleteAge> deletes,
-      @Since(Trace.LEVEL) @Nullable Sent traces)
+      @Since(Trace.LEVEL) @Nullable Sent traces,
+      @Since(17) Long covered)
       implements GroupMessage {
     public Append {
       deletes = Objects.requireNonNullElse(deletes, List.of());
+      covered = Objects.requireNonNullElse(covered, 0L);
     }
 
     @Override

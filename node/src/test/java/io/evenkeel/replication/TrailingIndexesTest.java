@@ -3,9 +3,11 @@ package io.evenkeel.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
-import io.evenkeel.testing.KnownBug;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When members' indexes are behind, writes wait and searches go on. */
 class TrailingIndexesTest {
@@ -14,7 +16,6 @@ class TrailingIndexesTest {
   private final Rig rig = new Rig();
 
   @Test
-  @KnownBug(value = "k20-growth-stalls-writes", failsAt = "the edit, after 8 s")
   void anEditWaitsNoLongerForOneStarvedIndexThanForAFailedServer() {
     rig.put("a", "one");
     rig.server(rig.follower(0)).index().crawl();
@@ -23,6 +24,48 @@ class TrailingIndexesTest {
 
     assertThat(edit).as("the edit, after 8 s").isDone();
     Rig.written(edit.join());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aStarvedIndexIsCoveredUntilItHasCaughtUpAndHoldsUpOnlyTheFirstEdit(int slow) {
+    rig.put("a", "one");
+    rig.run(0.1);
+    rig.server(slow).index().crawl();
+    rig.put("a", "two");
+
+    assertThat(rig.time(() -> rig.put("a", "three"))).isLessThan(Duration.ofMillis(400));
+    for (int server : SERVERS) {
+      assertThat(rig.await(rig.search(server, "a"))).isEqualTo(server == slow ? "refused" : "three");
+    }
+    catchUp();
+    rig.run(0.1);
+    assertThat(rig.await(rig.search(slow, "a"))).isEqualTo("three");
+    assertThat(rig.group().epoch()).isOne();
+  }
+
+  @Test
+  void anIndexThatHasStoppedTakesItsServerOutThoughEditsNoLongerWaitForIt() {
+    rig.put("a", "one");
+    rig.run(0.1);
+    int stopped = rig.follower(0);
+    rig.server(stopped).index().stall(true);
+    rig.put("a", "two");
+    rig.run(35);
+
+    assertThat(rig.group().inSyncServers()).doesNotContain(stopped);
+  }
+
+  @Test
+  void twoStarvedIndexesAreWaitedForSoThatTwoMembersCanAlwaysAnswer() {
+    rig.put("a", "one");
+    rig.run(0.1);
+    List.of(0, 1).forEach(server -> rig.server(server).index().crawl());
+    var edit = rig.send(rig.op("a", "two"));
+    rig.run(8);
+
+    assertThat(edit).isNotDone();
+    assertThat(SERVERS).allMatch(server -> rig.canAnswer(server, 0));
   }
 
   @Test

@@ -90,6 +90,7 @@ public final class Follower {
     matched = Math.max(matched, after + entries.size());
     member.witnesses().learn(Math.min(append.committed(), matched));
     member.clearance().clear(Math.min(append.cleared(), matched));
+    member.releases().covered(append.covered());
     member.apply();
     consider(append.pledge());
     wantsSearchable = append.wantsSearchable();

@@ -288,6 +288,19 @@ public final class Leader implements Leading {
         cameAt);
   }
 
+  /** What all members but that one have released, if two of them are in sync. Otherwise 0. */
+  long releasedWithout(Replica slow) {
+    List<Replica> inSync = member.group().inSync();
+    if (inSync.size() < 3 || !inSync.contains(slow)) {
+      return 0;
+    }
+    long released = slow.equals(host.self) ? Long.MAX_VALUE : member.releases().released();
+    for (FollowerLink link : needed) {
+      released = link.replica.equals(slow) ? released : Math.min(released, link.released);
+    }
+    return Math.max(0, released);
+  }
+
   /** What a follower is to be told of those entries, if anything. */
   Trace.@Nullable Sent tracesFor(Replica follower, long after, long last) {
     List<Trace> traces = footprints.traces(after, last);
@@ -444,6 +457,7 @@ public final class Leader implements Leading {
     footprints.forgetOld(clockNanos());
     member.deletes.forgetOld(host.now());
     if (established()) {
+      member.releases().covered(releasedWithout(host.self));
       reassure();
       noteSlowCommit();
       moves.tick();

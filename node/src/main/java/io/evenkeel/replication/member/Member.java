@@ -294,6 +294,7 @@ public final class Member implements GroupLog.Observer {
     if (newEpoch) {
       fence.moved(previous, pledge == null ? null : pledge.joiner(), next);
       witnesses.moved(previous, next);
+      releases.covered(0);
       bind(null);
     }
     if (unsound && !next.inSync().contains(host.self)) {

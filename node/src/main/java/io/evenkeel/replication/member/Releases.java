@@ -11,6 +11,9 @@ import java.util.List;
  * still lack. A write is acknowledged only after every member has released it, so counting the 2
  * seconds from the release errs on the safe side. An edit or a delete gets no such time: it is
  * released only once it is searchable, or facets would go on counting the older version.
+ *
+ * <p>An edit waits no longer for one starved index than for a failed server, if the others keep up.
+ * Its member then releases what they have, and refuses the group's searches until it has caught up.
  */
 public final class Releases {
   /**
@@ -37,6 +40,20 @@ public final class Releases {
   private long due;
   private long released;
 
+  /** What the other members have released, and so can answer for. */
+  private long covered;
+
+  /** The last position that was released only because it was covered. */
+  private long excused;
+
+  /** Whether the index still lacks that. */
+  private boolean behind;
+
+  /** The last position that was applied by {@link #heldSinceNanos}. */
+  private long held;
+
+  private long heldSinceNanos;
+
   private volatile Debt debt;
 
   /** Starts with what is already applied, which may have been acknowledged long ago. */
@@ -57,6 +74,7 @@ public final class Releases {
     outdating.addAll(whole.outdating);
     due = whole.due;
     released = whole.released;
+    excused = whole.excused;
     debt = whole.debt;
   }
 
@@ -69,11 +87,22 @@ public final class Releases {
     return released;
   }
 
+  /** Whether the index holds up a write, or would if it had not been excused. */
+  public boolean awaitsIndex(long applied) {
+    return released < applied || behind;
+  }
+
   /** Notes that entries up to the position may have been acknowledged without this member. */
   void owe(long position) {
     host.loop.requireInLoop();
     due = Math.max(due, position);
     publish();
+  }
+
+  /** Notes that two other members or more, and all that there are, have released the position. */
+  public void covered(long position) {
+    host.loop.requireInLoop();
+    covered = position;
   }
 
   /** Notes an entry that the index has just been given. */
@@ -91,6 +120,7 @@ public final class Releases {
     long searchable = host.index.readyPosition(group);
     boolean free = searchable == IndexProgress.NOT_READY || host.index.keepsUp();
     long target = free ? applied : Math.min(applied, searchable);
+    excuseIfStarved(applied, searchable, now);
     while (!outdating.isEmpty() && outdating.getFirst() <= target) {
       if (searchable == IndexProgress.NOT_READY || searchable >= outdating.getFirst()) {
         due = Math.max(due, outdating.removeFirst());
@@ -107,6 +137,28 @@ public final class Releases {
       due = Math.max(due, unsearchable.removeFirst().position);
     }
     publish();
+  }
+
+  /**
+   * A load of new listings keeps to the index's pace, or it would put the member out of searches
+   * until it ended. An index with no room is waited for, since no more could be applied anyway.
+   */
+  private void excuseIfStarved(long applied, long searchable, long now) {
+    if (released >= held) {
+      held = applied;
+      heldSinceNanos = now;
+    }
+    long position = Math.min(applied, covered);
+    behind = searchable != IndexProgress.NOT_READY && searchable < excused;
+    boolean starved =
+        behind || (!outdating.isEmpty() && now - heldSinceNanos > Timing.LEASE);
+    if (starved && position > released && host.index.hasRoom(group)) {
+      behind = true;
+      excused = position;
+      released = position;
+      due = Math.max(due, position);
+      outdating.removeIf(each -> each <= position);
+    }
   }
 
   private static boolean isSettled(Release release, long searchable, long now) {

@@ -236,7 +236,7 @@ final class Groups {
     boolean holding = false;
     for (Roles each : roles.values()) {
       diskStuck |= each.diskStuck();
-      holding |= each.member.releases().released() < each.member.log().applied();
+      holding |= each.member.releases().awaitsIndex(each.member.log().applied());
     }
     if (diskStuck && diskRecovered.isDone()) {
       diskRecovered = host.store.sync();

@@ -257,7 +257,7 @@ final class Roles {
   /** Advances again after the index's next step, if that could release or report something. */
   private void watchIndex() {
     if (member.standing() == null
-        || member.releases().released() < member.log().applied()
+        || member.releases().awaitsIndex(member.log().applied())
         || follower.reportsSearchable()
         || (leader != null && leader.moves().underWay())) {
       host.indexWaits.afterNextStep(advance);
