@@ -20,7 +20,7 @@ Dropping an acknowledged write is a loss, unless it can be put just before the w
 
 - Both writes are plain. A condition on either would have had another outcome.
 - The late one surely came before the other was committed, with the clocks 2% apart. The time of logging was tried first, and refused writes whenever a follower had stalled.
-- The evidence is in one leader's memory. Stored stamps would do for the order, but the group's clock loses time in a restart, and a truly later write then looks earlier.
+- The evidence is in memory, and dated on one server's clock. Stored stamps would do for the order, but the group's clock loses time in a restart, and a truly later write then looks earlier.
 - A router says how much later than its date a request may have come. A date that was too early used to cost a 429, and would now lose a write. That can happen to a pipelined request, or if the router stalls while it reads.
 - The reply waits for an entry of its own, which follows the other's.
 
@@ -58,7 +58,7 @@ In both, the leader woke, logged one router's write, and was replaced before the
 ## What is left
 
 - A late index gets a 429 after a later update, since the leader does not have that update's values to put on top.
-- A new leader refuses a late write until a later plain one has come to it. Followers could keep footprints too. But time that the clock loses in a failover would then let a given-up write supersede its client's next, and a 429 is the lesser harm.
+- After a restart of all members, a late write is refused until a later plain one has come. After a mere change of leader it [no longer is](bugs/new-leader-refuses-late-writes.md).
 - If the only later write came within 10 ms and 2% of the wait, and was committed at once, the late one gets a 429. Applying it or dropping it would each be wrong under some drift.
 - Neither [a given-up reindex](bugs/given-up-reindex-overwrites-later-writes.md) nor [an index's deletion](bugs/waiting-deletion-takes-later-writes.md) takes later writes any more.
 - Until the feature level is 17, nothing is superseded, updates name no fields, and new routers tell old leaders that every write is held up. Racing writes then get more 429s, and undo nothing.

@@ -1,6 +1,6 @@
 # Growth on full cores stalls writes
 
-Status: open
+Status: partly fixed
 Kind: other
 
 **Found by** the runs [from 3 servers to 48](../splitting-groups.md#from-3-servers-to-48), and repeated by a tester of known bugs.
@@ -17,10 +17,11 @@ The least shares of `Rests` and `Headroom` were suspected, but explain little. I
 | Word counts and plans of moves | 11 to 13% |
 | Indexers | 2 to 5% |
 
-**Fix.** [The evictions are mended](k23-starved-servers-are-evicted.md). The slow writes are not.
+**Fix.** [The evictions are mended](k23-starved-servers-are-evicted.md). Nor does an edit wait over 2.5 s for one starved index: its member releases what the other two have, and refuses the group's searches until it has caught up.
+That does not help when two or all three are starved, since someone must answer searches. New listings alone still keep to the slowest index, or a load would put that server out of searches until it ended.
 In the runs before and after that fix, 33 servers did not all start within the case's 4 minutes, so it sent no writes.
 
 **Left to try.** Have fewer servers of one machine fill at once. Lowering the compiler's priority would give a founder about a third more: Linux divides the cores by process here, and the optimizing compiler took a quarter of a founder's part.
 
-**Test.** `TrailingIndexesTest.anEditWaitsNoLongerForOneStarvedIndexThanForAFailedServer` is expected to fail. It has the wait that the logs showed: one member's index makes almost no progress, and an edit waits for it.
-It does not starve real processes. Letting the other members cover for that index would pass it, but would not help when all three founders are starved.
+**Test.** `TrailingIndexesTest.anEditWaitsNoLongerForOneStarvedIndexThanForAFailedServer` has the wait that the logs showed, and failed before. Three tests beside it hold the limits.
+None starves real processes, and the growth to 33 servers has not been run again.

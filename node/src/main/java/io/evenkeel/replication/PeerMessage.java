@@ -1,8 +1,8 @@
 package io.evenkeel.replication;
 
 import io.evenkeel.map.Replica;
-import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.replication.Trace.Sent;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.store.Disk;

@@ -36,7 +36,8 @@ class TrailingIndexesTest {
 
     assertThat(rig.time(() -> rig.put("a", "three"))).isLessThan(Duration.ofMillis(400));
     for (int server : SERVERS) {
-      assertThat(rig.await(rig.search(server, "a"))).isEqualTo(server == slow ? "refused" : "three");
+      assertThat(rig.await(rig.search(server, "a")))
+          .isEqualTo(server == slow ? "refused" : "three");
     }
     catchUp();
     rig.run(0.1);

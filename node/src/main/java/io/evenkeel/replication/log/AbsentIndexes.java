@@ -2,9 +2,9 @@ package io.evenkeel.replication.log;
 
 import static io.evenkeel.replication.Condition.NoIndex.INDEX_ID;
 
-import io.evenkeel.replication.Asked;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Lineage;
+import io.evenkeel.replication.Asked;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Timing;

@@ -1,8 +1,8 @@
 package io.evenkeel.replication.log;
 
-import io.evenkeel.replication.Asked;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Seal;
+import io.evenkeel.replication.Asked;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Stage;

@@ -193,8 +193,8 @@ final class FollowerLink {
             rollCall,
             entries.isEmpty() && purpose != Purpose.NOTICE,
             answeredCall < rollCall || durable < 0 ? member.deletes.ages(host.now()) : List.of(),
- entries.isEmpty() ? null : leader.tracesFor(replica, previous.position(), sent),
- leader.releasedWithout(replica)));
+            entries.isEmpty() ? null : leader.tracesFor(replica, previous.position(), sent),
+            leader.releasedWithout(replica)));
   }
 
   void receive(GroupMessage message) {

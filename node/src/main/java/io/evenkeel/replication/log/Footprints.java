@@ -1,16 +1,16 @@
 package io.evenkeel.replication.log;
 
-import java.util.List;
-import java.util.ArrayList;
-import io.evenkeel.store.Stamps;
-import io.evenkeel.replication.log.Footprint.Step;
-import io.evenkeel.replication.Trace;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.Trace;
 import io.evenkeel.replication.log.Footprint.Commit;
+import io.evenkeel.replication.log.Footprint.Step;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
+import io.evenkeel.store.Stamps;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

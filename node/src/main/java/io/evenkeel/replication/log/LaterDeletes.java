@@ -1,7 +1,7 @@
 package io.evenkeel.replication.log;
 
-import io.evenkeel.replication.Asked;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.replication.Asked;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DeleteQuery;

@@ -2,7 +2,6 @@ package io.evenkeel.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
-import io.evenkeel.replication.Trace;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Replica;
@@ -14,6 +13,7 @@ import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.Trace;
 import io.evenkeel.replication.catchup.CopyBudget;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;

@@ -150,8 +150,7 @@ public final class Releases {
     }
     long position = Math.min(applied, covered);
     behind = searchable != IndexProgress.NOT_READY && searchable < excused;
-    boolean starved =
-        behind || (!outdating.isEmpty() && now - heldSinceNanos > Timing.LEASE);
+    boolean starved = behind || (!outdating.isEmpty() && now - heldSinceNanos > Timing.LEASE);
     if (starved && position > released && host.index.hasRoom(group)) {
       behind = true;
       excused = position;

@@ -1,6 +1,5 @@
 package io.evenkeel.replication.server;
 
-import io.evenkeel.replication.log.Trail;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Probe;
@@ -22,6 +21,7 @@ import io.evenkeel.replication.catchup.Splitter;
 import io.evenkeel.replication.catchup.Unpooled;
 import io.evenkeel.replication.log.Follower;
 import io.evenkeel.replication.log.Leader;
+import io.evenkeel.replication.log.Trail;
 import io.evenkeel.replication.member.Evictions;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;

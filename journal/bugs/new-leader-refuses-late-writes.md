@@ -1,0 +1,23 @@
+# A write got a 429 because its group's leader changed while it waited
+
+Status: partly fixed
+Kind: other
+
+**Found by** racing writes to one id while servers were paused or restarted.
+
+**How it showed.** A plain write that a later one had passed got a 200 `noop` from the leader that had logged both, but a 429 from the next.
+
+**Cause.** Only the leader knew what the later request had done. That was on purpose: the group's clock loses the time that the last entry took to reach the next leader, so an earlier write can look like the later one.
+
+**Fix.** Each message of entries now has their *traces*, and a time that the follower's own clock had passed when it was sent, which the leader works out from heartbeats. A follower keeps the last 256 KiB of them.
+When it comes to lead, that time bounds both how early the later request came and how early it was committed, whatever the clock has lost.
+
+| Way to date a trace | Verdict |
+|---|---|
+| By the group's clock, as stamps are | A write that lay at a paused follower supersedes its client's next. `aWriteThatWasGivenUpDoesNotSupersedeItsClientsNext` shows that loss. |
+| By when a heartbeat was taken from its queue | Safe, but up to 125 ms too early, so most late writes were still refused. |
+| **By when the heartbeat arrived** | About 5 ms too early at most, on a quick link. |
+
+**What is left.** The late write must have come 15 ms, and 2% of its wait, before the later one was logged. After a silent failover that is about 70 ms. A restart of all members forgets every trace.
+
+**Test.** `LateAcrossLeadersTest`.
