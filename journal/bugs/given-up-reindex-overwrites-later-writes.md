@@ -20,6 +20,8 @@ It also brought back a listing that was deleted later, even with `op_type: creat
 | Every later write is passed over | Keeps a partial upsert in place of the whole copy, unreported. |
 | A noop if the listing was deleted, has the copy's source, or is known to be replaced whole; otherwise a conflict | Chosen. |
 
+A delete that finds no index leaves no stamps, only a note in memory. So a reindex that creates its destination asks each group once whether there was such a delete of any id, and gets a 429 if so.
+
 A delete by query already kept later writes. An update by query without a script changes no source.
 
-**Tests.** `LateChangesTest.aReindexThatWaitsOverwritesNoLaterWrite` and `LateTasksTest` failed before.
+**Tests.** `LateChangesTest.aReindexThatWaitsOverwritesNoLaterWrite`, `norDoesAReindexThatMakesTheIndex` and `LateTasksTest` failed before.

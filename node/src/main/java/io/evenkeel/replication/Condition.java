@@ -25,11 +25,16 @@ public sealed interface Condition {
    * The same for a name while it meant no index. It goes to the id's group under {@link #INDEX_ID}.
    *
    * @param deletes whether it asks nothing, but has a delete noted for those that ask later
+   * @param anyId whether it asks for all the group's ids, as a reindex does
    */
   @Since(NoIndex.LEVEL)
-  record NoIndex(String name, boolean deletes) implements Condition {
+  record NoIndex(String name, boolean deletes, boolean anyId) implements Condition {
     public static final int LEVEL = 17;
     public static final long INDEX_ID = 0;
+
+    public NoIndex(String name, boolean deletes) {
+      this(name, deletes, false);
+    }
   }
 
   /** Nothing. The version rises by one. */

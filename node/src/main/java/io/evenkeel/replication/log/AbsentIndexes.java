@@ -26,6 +26,9 @@ final class AbsentIndexes {
   /** The date of the last noted delete of an id is kept as that of a query in this index. */
   private static final long NOTES = -1;
 
+  /** No listing has it. */
+  private static final String ANY_ID = "";
+
   private final Leader leader;
 
   /** By index, when this leader first had a map without it. */
@@ -69,16 +72,17 @@ final class AbsentIndexes {
 
   /** Judges a question, or notes a delete that met no index. */
   Verdict decide(WriteOp op, WriteOp.Arrival request, Dates dates, LaterDeletes deletes) {
-    Stamps last = leader.recent.last(op.indexId(), keyOf(op));
-    Verdict verdict = last == null ? Verdict.IN_TIME : dates.judge(request, last);
     if (op.condition() instanceof Condition.NoIndex missing && missing.deletes()) {
-      note(op, dates.written(request, last, verdict == Verdict.IN_TIME));
+      note(keyOf(op), request, dates);
+      note(keyOf(missing, ANY_ID), request, dates);
       return Verdict.IN_TIME;
     }
     if (isInDoubt(op, dates.laterFrom(request), dates.now())) {
       return dates.canImprove() ? Verdict.VAGUE : Verdict.LATE;
     }
-    verdict = verdict.and(deletes.judge(op, request));
+    Stamps last = leader.recent.last(op.indexId(), keyOf(op));
+    Verdict verdict =
+        deletes.judge(op, request).and(last == null ? Verdict.IN_TIME : dates.judge(request, last));
     followMap();
     Long deletion = op.condition().equals(Condition.NEVER) ? deletedAt.get(op.indexId()) : null;
     return deletion == null
@@ -87,8 +91,11 @@ final class AbsentIndexes {
   }
 
   /** The followers learn its date with the part's entry, in case one of them leads next. */
-  private void note(WriteOp delete, Stamps stamps) {
-    leader.recent.add(INDEX_ID, keyOf(delete), stamps);
+  private void note(long key, WriteOp.Arrival request, Dates dates) {
+    Stamps last = leader.recent.last(INDEX_ID, key);
+    Stamps stamps =
+        dates.written(request, last, last == null || dates.judge(request, last) == Verdict.IN_TIME);
+    leader.recent.add(INDEX_ID, key, stamps);
     leader.member.deletes.addUnknown(NOTES, leader.serverNanos(stamps.askedAt()));
     leader.callRoll();
   }
@@ -103,10 +110,13 @@ final class AbsentIndexes {
   }
 
   private static long keyOf(WriteOp op) {
-    return Hashes.of(
-        op.condition() instanceof Condition.NoIndex missing
-            ? missing.name() + "/" + op.id()
-            : op.id());
+    return op.condition() instanceof Condition.NoIndex missing
+        ? keyOf(missing, missing.anyId() ? ANY_ID : op.id())
+        : Hashes.of(op.id());
+  }
+
+  private static long keyOf(Condition.NoIndex missing, String id) {
+    return Hashes.of(missing.name() + "/" + id);
   }
 
   private ClusterMap map() {

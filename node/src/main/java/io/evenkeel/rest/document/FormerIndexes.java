@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds a request to every {@linkplain Meanings meaning} that its names have had since it came. An
@@ -114,6 +115,27 @@ final class FormerIndexes {
     }
   }
 
+  /**
+   * Throws a 429 if a later delete of any id has found no index under the name. It is for a task,
+   * which outlasts the groups' notes of such deletes, and so cannot ask for each id in its turn.
+   */
+  void requireNoLaterDelete(String name) {
+    if (!indexes.groupsNoteMissingIndexes()) {
+      return;
+    }
+    var anyId = new NoIndex(name, false, true);
+    List<WriteOp> questions =
+        indexes.idOfEachGroup().stream()
+            .map(id -> WriteOp.delete(NoIndex.INDEX_ID, 0, id, anyId).arrived(arrival))
+            .toList();
+    for (WriteResult answer : documents.write(questions, permit).join()) {
+      ApiException refusal = refusalIn(answer);
+      if (refusal != null) {
+        throw refusal;
+      }
+    }
+  }
+
   /** Only the coordinators know of a request to delete an index that found none. */
   private void requireUndeleted(String name, List<PendingAction> jobs) {
     try {
@@ -155,11 +177,17 @@ final class FormerIndexes {
 
   private static void endRefused(List<PendingAction> jobs, List<WriteResult> answers) {
     for (int i = 0; i < answers.size(); i++) {
-      if (answers.get(i) instanceof WriteResult.Failed failed && failed.status() != 409) {
-        boolean unanswered = failed.isUnknown() || failed.isIndexChange();
-        jobs.get(i).fail((unanswered ? UNANSWERED : failed).toException());
+      ApiException refusal = refusalIn(answers.get(i));
+      if (refusal != null) {
+        jobs.get(i).fail(refusal);
       }
     }
+  }
+
+  private static @Nullable ApiException refusalIn(WriteResult answer) {
+    return answer instanceof WriteResult.Failed failed && failed.status() != 409
+        ? (failed.isUnknown() || failed.isIndexChange() ? UNANSWERED : failed).toException()
+        : null;
   }
 
   private static boolean isIndexChange(WriteResult answer) {

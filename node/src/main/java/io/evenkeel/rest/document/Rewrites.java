@@ -239,6 +239,14 @@ public record Rewrites(
                 : destination.copyOf(stored, requireNonNull(stored.source())));
   }
 
+  /** The index for a reindex whose destination was missing when it came. */
+  public OpenIndex findOrCreate(String name) {
+    OpenIndex target = indexes.findOrCreate(name, arrival.request(), permit);
+    new FormerIndexes(indexes, documents, permit, WriteOp.Arrival.of(arrival.request(), true))
+        .requireNoLaterDelete(name);
+    return target;
+  }
+
   private Stamps startFor(String id, Map<Integer, Stamps> starts) {
     return indexes.groupsThatHeld(id).stream()
         .map(starts::get)

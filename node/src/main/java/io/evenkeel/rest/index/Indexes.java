@@ -28,6 +28,7 @@ import io.evenkeel.wire.Hashes;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -223,6 +224,17 @@ public final class Indexes {
   /** The group that holds the id, in every index. */
   public int groupOf(String id) {
     return coordination.map().groupOf(Hashes.of(id)).id();
+  }
+
+  /** Some id of each group, by which a question can reach it. */
+  public List<String> idOfEachGroup() {
+    ClusterMap map = coordination.map();
+    var ids = new TreeMap<Integer, String>();
+    for (int number = 0; ids.size() < map.ranges().count(); number++) {
+      String id = Integer.toString(number);
+      ids.putIfAbsent(map.groupOf(Hashes.of(id)).id(), id);
+    }
+    return List.copyOf(ids.values());
   }
 
   /** That group, and then each that held the id before a split. */

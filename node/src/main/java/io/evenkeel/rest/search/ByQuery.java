@@ -406,7 +406,7 @@ public final class ByQuery implements TaskWork {
           : rewrites.index(found);
     }
     if (target == null) {
-      target = indexes.findOrCreate(destination.index(), arrival.request(), permit);
+      target = rewrites.findOrCreate(destination.index());
       refuseIfSource(target.name()); // The name may have become an alias since the request came.
     }
     return rewrites.copy(found, stored -> stillMatches(page, stored), starts, destination, target);

@@ -126,6 +126,21 @@ class LateChangesTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE /c/_doc/1", "POST /c" + WIPE, "POST /c*" + WIPE})
+  void norDoesAReindexThatMakesTheIndex(String delete) {
+    String reindex = "POST /_reindex {'source': {'index': 'jobs'}, 'dest': {'index': 'c'}}";
+    play(
+        () -> {
+          assertThat(race(Holdup.CUT_OFF, reindex, delete).status()).isEqualTo(429);
+          assertThat(send(1, "GET /c/_doc/1").get().status()).isEqualTo(404);
+
+          assertThat(send(1, delete.replace("/c", "/d")).get().status()).isIn(200, 404);
+          made(Holdup.CUT_OFF, reindex.replace("'c'", "'d'"), delete.replace("/c", "/e"));
+          assertThat(send(1, "GET /d/_doc/1").get().status()).isEqualTo(200);
+        });
+  }
+
   @Test
   void norOneThroughAnAliasThatItsIndexWouldGet() {
     play(
