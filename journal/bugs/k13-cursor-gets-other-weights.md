@@ -17,20 +17,16 @@ At first numbering then started at random, and every cursor in order of score wa
 
 A change of an index's analysis or fields first shifted its marks by a hash, so a cursor from before was taken for a kept one up to once in 65,000 times.
 From feature level 17, each such change adds 512 to a mark, and a root leaps by multiples of 512. So an older mark names a version at least 512 before its own, and only 256 are kept.
-A router still takes hashed marks for 30 minutes after it starts or sees the level rise, and that leaves the old chance for as long.
-At first only the rise counted, so the router that was upgraded last refused the cursors of the others.
+A bit says which of the two kinds a mark is, and a redefinition's numbers start two million past those of the edition before. A sort by `_weights` adds a 64-bit check. [Score cursors](../score-cursors.md) has the reasons.
 
-Chance is left for a cursor of another index or edition, where a root has no note, and once 24 bits have wrapped: at most once in 65,000 times. A search that weighs no term errs once in 16 million.
-
-**Why some chance must stay.** Clients send a cursor back as doubles, so it has 24 bits for its weights and nothing else: no index, and no date. A page must accept the 256 marks that are kept.
-It should refuse every mark ever given for another index, edition, analysis or set of fields. Those have no bound, so under any numbering some of them equal a kept one. A further sort value would give room, but would break programs that read or build cursors.
+Without that check, chance is left for a cursor of another index, one from before the upgrade, where a root has no note, and once 24 bits have wrapped: at most once in 65,000 times. A search that weighs no term errs once in 16 million.
 
 **Not chosen.**
 
-- A further sort value. It changes the shape of `sort`.
+- A further sort value for every search. It changes the shape of `sort`.
 - The counter with leaps of any length. At 512 marks a step, 128 steps equal a root's shortest leap, so an index with many mappings and one restart would be up to 36 times as likely to err.
 - A note for every mark, as for several indexes. Every search in order of score would then depend on the keepers.
 
-**Test.** `KeepersTest.eachVersionHasTheNextNumber`, `aVersionOutlivesARestartOfAllServersOnlyIfItsCountsDo` and `aNoteKeepsItsKeyWhenAnotherAsksForIt`. `CursorsTest.noMarkStandsForTwoKeptVersionsAsFieldsAreAdded` and `MarkShiftsTest`.
+**Test.** `KeepersTest.eachVersionHasTheNextNumber`, `aVersionOutlivesARestartOfAllServersOnlyIfItsCountsDo` and `aNoteKeepsItsKeyWhenAnotherAsksForIt`. `CursorsTest.noMarkStandsForTwoKeptVersionsAsFieldsAreAdded` and `aMarkOfEitherLevelSaysHowToReadItAndLeavesItsScore`. `ScoreCursorsTest`.
 
 **Cost.** A new note takes two rounds to most keepers, where it took one to any.

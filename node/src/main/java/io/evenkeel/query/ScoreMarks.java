@@ -1,11 +1,15 @@
 package io.evenkeel.query;
 
+import java.math.BigInteger;
 import java.time.Duration;
 
 /**
  * A score is a float but its sort value is a double, and a <em>mark</em> rides in the bits to
  * spare. Its low bits say which weights made the score. If the score depends on {@code now}, its
  * high bits say in which <em>period</em> of two minutes the first page was searched.
+ *
+ * <p>The highest bit tells the two kinds of marks apart, so that neither is read as the other. A
+ * mark with that bit is <em>counted</em>, and rides just below its score.
  */
 public final class ScoreMarks {
   /** How many of a mark's bits stand for the weights. */
@@ -13,7 +17,19 @@ public final class ScoreMarks {
 
   private static final int SPARE_BITS = 29;
 
-  /** Four bits tell these apart, and from no period. A fifth would round to another float. */
+  private static final int COUNTED = 1 << (SPARE_BITS - 1);
+  private static final int WEIGHTS = (1 << WEIGHT_BITS) - 1;
+
+  /**
+   * Multiplying by this, about 2^24 over the golden ratio, puts any 256 consecutive numbers over
+   * 25,000 apart. So a score that has lost its last digits does not name a neighbouring version.
+   */
+  private static final int SPREAD = 0x9E3779;
+
+  private static final int UNSPREAD =
+      BigInteger.valueOf(SPREAD).modInverse(BigInteger.ONE.shiftLeft(WEIGHT_BITS)).intValue();
+
+  /** Four bits tell these apart, and from no period. */
   private static final int PERIODS = 15;
 
   private static final long PERIOD_MILLIS = Duration.ofMinutes(2).toMillis();
@@ -25,10 +41,10 @@ public final class ScoreMarks {
    * now}.
    */
   public static int in(double score, boolean timed) {
-    long spare = Double.doubleToRawLongBits(score) & ((1L << SPARE_BITS) - 1);
+    int spare = (int) Double.doubleToRawLongBits(score) & ((1 << SPARE_BITS) - 1);
     // The few digits of a hit's own score are no mark, whatever bits they come to as a double.
     boolean plain = score == Double.parseDouble(Float.toString((float) score));
-    return plain || spare >> WEIGHT_BITS > (timed ? PERIODS : 0) ? 0 : (int) spare;
+    return plain || (!timed && periodBits(spare) != 0) ? 0 : spare;
   }
 
   /** The score with that mark in place of any other. */
@@ -36,8 +52,12 @@ public final class ScoreMarks {
     float score = (float) value;
     // Zero is zero on any weights, and marked it reads as 1e-315. But time brings others down to
     // it.
-    boolean markable = Float.isFinite(score) && (score != 0 || mark >> WEIGHT_BITS != 0);
-    return Double.longBitsToDouble(Double.doubleToRawLongBits(score) | (markable ? mark : 0));
+    if (!Float.isFinite(score) || (score == 0 && periodBits(mark) == 0)) {
+      return score;
+    }
+    // A counted mark is over half of the way to the next float, so it starts from the one before.
+    long below = isCounted(mark) && score != 0 ? 1L << SPARE_BITS : 0;
+    return Double.longBitsToDouble(Double.doubleToRawLongBits(score) - below + mark);
   }
 
   /** The mark of some weights and a period, which may be 0. */
@@ -45,8 +65,21 @@ public final class ScoreMarks {
     return period == 0 ? weights : weights | ((1 + Math.floorMod(period, PERIODS)) << WEIGHT_BITS);
   }
 
+  /** The same for a counted one. */
+  public static int counted(int weights, long period) {
+    return COUNTED | of((weights * SPREAD) & WEIGHTS, period);
+  }
+
+  public static boolean isCounted(int mark) {
+    return (mark & COUNTED) != 0;
+  }
+
   public static int weightsOf(int mark) {
-    return mark & ((1 << WEIGHT_BITS) - 1);
+    return (isCounted(mark) ? mark * UNSPREAD : mark) & WEIGHTS;
+  }
+
+  private static int periodBits(int mark) {
+    return (mark & ~COUNTED) >> WEIGHT_BITS;
   }
 
   /**
@@ -55,7 +88,7 @@ public final class ScoreMarks {
    */
   static long period(int mark, long nowMillis) {
     long present = 1 + Math.floorDiv(nowMillis, PERIOD_MILLIS);
-    int named = (mark >> WEIGHT_BITS) - 1;
+    int named = periodBits(mark) - 1;
     return named < 0 ? present : present + 1 - Math.floorMod(present + 1 - named, PERIODS);
   }
 

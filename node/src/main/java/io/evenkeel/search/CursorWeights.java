@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapSource;
 import io.evenkeel.query.ScoreBasis;
 import io.evenkeel.query.ScoreMarks;
 import io.evenkeel.query.SearchRequest;
@@ -17,6 +18,7 @@ import io.evenkeel.statistics.StatisticsClient;
 import io.evenkeel.statistics.StatisticsClients;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +31,7 @@ import java.util.stream.IntStream;
  */
 public final class CursorWeights {
   /** The statistics of each of some indexes, and the mark that stands for them all. */
-  public record Pinned(List<Statistics> statistics, int mark) {}
+  public record Pinned(List<Statistics> statistics, Cursors.Mark mark) {}
 
   /** An index, and all but its statistics that decides the scores of one search there. */
   public record Scoring(IndexInfo index, ScoreBasis basis) {}
@@ -38,16 +40,20 @@ public final class CursorWeights {
   record Combination(List<Integer> marks) {}
 
   private static final Codec<Combination> COMBINATIONS = Codec.of(Combination.class);
+
+  /** The feature level from which all routers read counted marks. */
+  private static final int COUNTED_LEVEL = 17;
+
   static final int MARKS = (1 << Statistics.VERSION_BITS) - 1;
 
   private static final LoadingCache<Schema, Integer> READINGS =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(CursorWeights::hashOfReading);
 
   private final StatisticsClients statistics;
-  private final MarkShifts shifts;
+  private final MapSource maps;
 
-  CursorWeights(StatisticsClients statistics, MarkShifts shifts) {
-    this.shifts = shifts;
+  CursorWeights(StatisticsClients statistics, MapSource maps) {
+    this.maps = maps;
     this.statistics = statistics;
   }
 
@@ -82,7 +88,69 @@ public final class CursorWeights {
 
   /** Marks are above 0, as versions are. */
   int mark(Scoring scoring, int version) {
-    return timed(shifted(version, shifts.given(scoring)), List.of(scoring));
+    return mark(scoring, version, maps.current().featureLevel() >= COUNTED_LEVEL);
+  }
+
+  static int mark(Scoring scoring, int version, boolean counted) {
+    int weights = shifted(version, shift(scoring, counted));
+    long period = scoring.basis.period();
+    return counted ? ScoreMarks.counted(weights, period) : ScoreMarks.of(weights, period);
+  }
+
+  /** The version of the statistics that a mark names, if it was given for that scoring. */
+  static int versionOf(Scoring scoring, int mark) {
+    return shifted(ScoreMarks.weightsOf(mark), -shift(scoring, ScoreMarks.isCounted(mark)));
+  }
+
+  /**
+   * What a mark adds to its version. In a counted one, every other change to a search's scores adds
+   * a stride, so a mark from before it names a version that is too old to be kept. Level 16 has a
+   * hash of those changes.
+   */
+  private static long shift(Scoring scoring, boolean counted) {
+    Schema schema = Schema.parse(scoring.index.definition());
+    int field = scoring.basis.newestField();
+    return Statistics.VERSION_STRIDE * scoring.basis.period()
+        + (counted
+            ? Statistics.VERSION_STRIDE * ((long) schema.searchAnalyzerChanges() + field)
+            : Math.floorMod(Hashes.of(reading(schema) + " " + field), MARKS));
+  }
+
+  /**
+   * The mark with the check that a sort by {@code _weights} asks for: a hash of the indexes and of
+   * all that their scores rest on.
+   */
+  static Cursors.Mark checked(int mark, List<Scoring> indexes, List<Statistics> used, Plan plan) {
+    if (!Cursors.hasCheck(plan)) {
+      return new Cursors.Mark(mark, null);
+    }
+    var text = new StringBuilder();
+    for (int i = 0; i < indexes.size(); i++) {
+      Scoring each = indexes.get(i);
+      Schema schema = Schema.parse(each.index.definition());
+      text.append(
+          List.of(
+              each.index.id(),
+              schema.edition(),
+              schema.searchAnalyzerChanges(),
+              each.basis.newestField(),
+              each.basis.period(),
+              each.basis.weighsTerms() ? used.get(i).digest() : 0L));
+    }
+    return new Cursors.Mark(mark, HexFormat.of().toHexDigits(Hashes.of(text.toString())));
+  }
+
+  /** Throws if the plan's cursor has another check. */
+  static Cursors.Mark verified(Cursors.Mark mark, Plan plan) {
+    String wanted = Cursors.checkIn(plan);
+    if (wanted != null && !wanted.equals(mark.check())) {
+      throw expired();
+    }
+    return mark;
+  }
+
+  private static Pinned pinned(int mark, List<Scoring> indexes, List<Statistics> used, Plan plan) {
+    return new Pinned(used, verified(checked(mark, indexes, used, plan), plan));
   }
 
   private static int timed(int weights, List<Scoring> indexes) {
@@ -123,27 +191,13 @@ public final class CursorWeights {
     return mark;
   }
 
-  static int shifted(int number, long by) {
+  private static int shifted(int number, long by) {
     return 1 + Math.floorMod(number - 1 + by, MARKS);
   }
 
   /** The statistics that a mark of one index stands for. */
   CompletableFuture<Statistics> find(Scoring scoring, int mark) {
-    return kept(scoring, mark).thenApply(found -> found.orElseThrow(CursorWeights::expired));
-  }
-
-  private CompletableFuture<Optional<Statistics>> kept(Scoring scoring, int mark) {
-    var found = CompletableFuture.completedFuture(Optional.<Statistics>empty());
-    for (long shift : shifts.taken(scoring)) {
-      int version = shifted(ScoreMarks.weightsOf(mark), -shift);
-      found =
-          found.thenCompose(
-              sofar ->
-                  sofar.isPresent()
-                      ? CompletableFuture.completedFuture(sofar)
-                      : of(scoring.index).pinned(version));
-    }
-    return found;
+    return ofVersion(scoring.index, versionOf(scoring, mark)).thenApply(found -> found.orElseThrow(CursorWeights::expired));
   }
 
   /** The newest statistics of an index, once there are any. */
@@ -159,7 +213,7 @@ public final class CursorWeights {
   /** As {@link #find}, for a search of several indexes that weighs no term. */
   public CompletableFuture<Pinned> unweighed(List<Scoring> indexes, Plan plan) {
     return Futures.all(indexes.stream().map(each -> newest(each.index)).toList())
-        .thenApply(newest -> new Pinned(newest, unweighedMark(indexes, plan)));
+        .thenApply(newest -> pinned(unweighedMark(indexes, plan), indexes, newest, plan));
   }
 
   /**
@@ -179,8 +233,8 @@ public final class CursorWeights {
                   .thenCompose(
                       mark ->
                           wanted == 0 || wanted == mark
-                              ? CompletableFuture.completedFuture(new Pinned(newest, mark))
-                              : registered(indexes, wanted));
+                              ? CompletableFuture.completedFuture(pinned(mark, indexes, newest, plan))
+                              : registered(indexes, wanted, plan));
             });
   }
 
@@ -201,7 +255,7 @@ public final class CursorWeights {
     return mark + " of " + indexes.stream().map(each -> each.index.id()).toList();
   }
 
-  private CompletableFuture<Pinned> registered(List<Scoring> indexes, int mark) {
+  private CompletableFuture<Pinned> registered(List<Scoring> indexes, int mark, Plan plan) {
     return notes()
         .find(key(indexes, mark))
         .thenApply(note -> COMBINATIONS.decode(note.orElseThrow(CursorWeights::expired)).marks)
@@ -211,7 +265,7 @@ public final class CursorWeights {
                     IntStream.range(0, marks.size())
                         .mapToObj(i -> find(indexes.get(i), marks.get(i)))
                         .toList()))
-        .thenApply(found -> new Pinned(found, mark));
+        .thenApply(found -> pinned(mark, indexes, found, plan));
   }
 
   private StatisticsClient of(IndexInfo index) {

@@ -63,7 +63,7 @@ final class RunningSearch {
   private final SearchRequest request;
   private final @Nullable Collapse collapse;
   private final @Nullable InnerHits innerHits;
-  private final int mark;
+  private final Cursors.Mark mark;
   private final Scope scope;
   private final Executor worker;
   private final @Nullable Duration timeout;
@@ -83,7 +83,7 @@ final class RunningSearch {
       SearchService.Parts parts,
       IndexInfo index,
       SearchRequest request,
-      int mark,
+      Cursors.Mark mark,
       @Nullable Set<Integer> onlyServers,
       Executor worker) {
     this.parts = parts;

@@ -94,7 +94,7 @@ public record SearchResult(
    *     the request highlights
    */
   public record Shown(Hit hit, Listing listing, boolean whole) {
-    Shown marked(Plan plan, int mark) {
+    Shown marked(Plan plan, Cursors.Mark mark) {
       return new Shown(Cursors.marked(plan, hit, mark), listing, whole);
     }
   }

@@ -14,6 +14,7 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.pinned.Views;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.runtime.ApiException;
@@ -91,7 +92,7 @@ public final class SearchService {
     cheap = track.apply(loop, Lane.CHEAP);
     costly = track.apply(costlyLoop, Lane.COSTLY);
     statistics = new StatisticsClients(costlyLoop, calls, maps, topology::allRouters, unpacking);
-    weights = new CursorWeights(statistics, new MarkShifts(loop, maps));
+    weights = new CursorWeights(statistics, maps);
     absences = new AbsenceWatch(costlyLoop, maps);
     views = new Views(costlyLoop, calls, maps, this::checkpoint);
   }
@@ -175,7 +176,7 @@ public final class SearchService {
     Parts parts = track.parts.paidBy(payer);
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
         (parsed, used) -> {
-          int mark = markOf(index, parsed, used, fixed != null || parsed.basis().weighsTerms());
+          Cursors.Mark mark = markOf(index, parsed, used, fixed != null);
           return new RunningSearch(
                   parts,
                   index,
@@ -222,15 +223,21 @@ public final class SearchService {
     return refreshed;
   }
 
-  private int markOf(IndexInfo index, SearchRequest request, Statistics used, boolean weighsTerms) {
-    if (!CursorWeights.applyTo(request.plan())) {
-      return 0;
+  /** Throws if the cursor is of other weights, unless the caller has fixed them. */
+  private Cursors.Mark markOf(IndexInfo index, SearchRequest request, Statistics used, boolean fixed) {
+    Plan plan = request.plan();
+    if (!CursorWeights.applyTo(plan)) {
+      return Cursors.Mark.NONE;
     }
-    var scoring = new CursorWeights.Scoring(index, request.basis());
-    if (!weighsTerms) {
-      return CursorWeights.unweighedMark(List.of(scoring), request.plan());
+    var scorings = List.of(new CursorWeights.Scoring(index, request.basis()));
+    int inScore = 0;
+    if (!fixed && !request.basis().weighsTerms()) {
+      inScore = CursorWeights.unweighedMark(scorings, plan);
+    } else if (used.version() != 0) {
+      inScore = weights.mark(scorings.getFirst(), used.version());
     }
-    return used.version() == 0 ? 0 : weights.mark(scoring, used.version());
+    Cursors.Mark mark = CursorWeights.checked(inScore, scorings, List.of(used), plan);
+    return fixed ? mark : CursorWeights.verified(mark, plan);
   }
 
   /**

@@ -31,7 +31,7 @@ public record Union(SearchResult result, List<Integer> origins) {
    * @param mark what the hits' scores carry as cursors
    */
   public static Union of(
-      List<SearchResult> parts, List<Schema> schemas, int from, int size, int mark) {
+      List<SearchResult> parts, List<Schema> schemas, int from, int size, Cursors.Mark mark) {
     Shapes.check(parts.stream().map(SearchResult::request).toList(), schemas);
     SearchResult first = parts.getFirst();
     Plan plan = first.request().plan();
@@ -43,7 +43,7 @@ public record Union(SearchResult result, List<Integer> origins) {
     for (int origin = 0; origin < parts.size(); origin++) {
       SearchResult part = parts.get(origin);
       for (Shown shown : part.page()) {
-        all.add(new Placed(origin, shown, Cursors.marked(plan, shown.hit(), 0)));
+        all.add(new Placed(origin, shown, Cursors.marked(plan, shown.hit(), Cursors.Mark.NONE)));
       }
       missing.addAll(part.missing());
       total += part.merged().total();

@@ -6,6 +6,7 @@ import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
@@ -127,7 +128,7 @@ public final class Publisher {
   /** Whether the last review found the size unchanged, and nothing to do. */
   private boolean settled;
 
-  private Publisher(Edition edition, Host host) {
+  private Publisher(Edition edition, Host host, @Nullable Publisher earlier) {
     this.edition = edition;
     loop = host.loop;
     calls = host.calls;
@@ -137,7 +138,7 @@ public final class Publisher {
     sizes = host.sizes;
     announcements = host.announcements;
     owners = host.owners;
-    numbers = new VersionNumbers(host.indexFolder.resolve(edition.folderName(), "statistics"));
+    numbers = new VersionNumbers(host.indexFolder.resolve(edition.folderName(), "statistics"), earlier == null ? null : earlier.numbers);
     mirror = new Mirror(edition, loop, calls, tree);
     recounts = new RecountSchedule(loop.nowNanos());
   }
@@ -204,8 +205,14 @@ public final class Publisher {
         () -> {
           ClusterMap map = maps.current();
           byEdition.keySet().removeIf(each -> each.hasEnded(map));
-          Edition.all(map)
-              .forEach(each -> byEdition.computeIfAbsent(each, _ -> new Publisher(each, host)));
+          for (IndexInfo each : map.indexes()) {
+            Publisher searched =
+                byEdition.computeIfAbsent(Edition.searched(each), key -> new Publisher(key, host, null));
+            Edition next = Edition.next(each);
+            if (next != null) {
+              byEdition.computeIfAbsent(next, _ -> new Publisher(next, host, searched));
+            }
+          }
           return byEdition;
         };
     KeptNotes.serve(calls);

@@ -36,11 +36,13 @@ public final class Statistics implements TermStatistics {
 
   private final int version;
   private final long floor;
+  private long digest;
   private final Map<String, Field> fields = new HashMap<>();
 
   Statistics(Published published) {
     version = published.version();
     floor = published.counts().floor();
+    digest = floor;
     published.counts().fields().forEach(this::unpack);
   }
 
@@ -48,6 +50,13 @@ public final class Statistics implements TermStatistics {
     var docFreqs = new LongLongHashMap();
     counts.forEach((term, docFreq) -> docFreqs.put(Hashes.of(term, 0, term.length), docFreq));
     fields.put(name, new Field(counts, docFreqs));
+    long terms = Hashes.of(counts.terms(), 0, counts.terms().length);
+    digest += Hashes.of(List.of(name, counts.docCount(), counts.sumTotalTermFreq(), terms).toString());
+  }
+
+  /** A hash of the counts. */
+  public long digest() {
+    return digest;
   }
 
   /** The version, or 0 before anything has been published. */

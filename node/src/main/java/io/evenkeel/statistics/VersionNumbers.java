@@ -25,7 +25,11 @@ final class VersionNumbers {
   /** A new root passes over the numbers that the last one may have given to routers alone. */
   private static final int LEAST_LEAP = 1 << 16;
 
+  /** A redefinition passes over all that the edition before may give until it ends. */
+  private static final int EDITION_LEAP = 1 << 21;
+
   private final Path file;
+  private final @Nullable VersionNumbers earlier;
   private int lastGiven;
 
   /** The newest version of the server's last run, or 0. */
@@ -33,11 +37,17 @@ final class VersionNumbers {
 
   private long notedDigest;
 
-  VersionNumbers(Path file) {
+  /** The newest version that has been noted, in this run or the last, or 0. */
+  private int newestNoted;
+
+  /** {@code earlier} are those of the edition that this one is to replace. */
+  VersionNumbers(Path file, @Nullable VersionNumbers earlier) {
+    this.earlier = earlier;
     this.file = file;
     try (var in = new DataInputStream(Files.newInputStream(file))) {
       notedDigest = in.readLong();
       noted = in.readInt() & ALL;
+      newestNoted = noted;
     } catch (IOException _) {
       // The server has kept no version, so numbering starts at random.
     }
@@ -45,6 +55,7 @@ final class VersionNumbers {
 
   /** Notes the newest version. It never syncs, since a lost note only ends some cursors. */
   void note(Published newest) {
+    newestNoted = newest.version();
     try (var out = Files.newOutputStream(file, StandardOpenOption.CREATE)) {
       out.write(
           ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
@@ -69,7 +80,8 @@ final class VersionNumbers {
   int of(TermCounts counts, @Nullable Published newest, RandomGenerator random) {
     int last = newest == null ? noted : newest.version();
     if (last == 0) {
-      lastGiven = 1 + random.nextInt(ALL);
+      int before = earlier == null ? 0 : earlier.newestNoted;
+      lastGiven = 1 + (before == 0 ? random.nextInt(ALL) : (before + EDITION_LEAP + leap(random)) % ALL);
     } else if (newest != null
         && Arrays.equals(CODEC.encode(counts), CODEC.encode(newest.counts()))) {
       return last;

@@ -19,6 +19,11 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import io.evenkeel.statistics.Statistics;
+import io.evenkeel.schema.Editions;
+import io.evenkeel.schema.json.StrictJson;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -39,7 +44,7 @@ class CursorsTest {
   @Test
   void aScoreSentBackAsTextGivesTheVersionAndTheExactScore() {
     var hit = new Hit("a", 0, 1, 1, 0, SCORE, List.of(SortValue.ofDouble(SCORE)));
-    double shown = Cursors.marked(after(0), hit, VERSION).sort().getFirst().asDouble();
+    double shown = Cursors.marked(after(0), hit, new Cursors.Mark(VERSION, null)).sort().getFirst().asDouble();
 
     Plan next = after(Double.parseDouble(Double.toString(shown)));
 
@@ -127,11 +132,59 @@ class CursorsTest {
     for (int field = 0; field < 1000; field++) {
       var scoring = new CursorWeights.Scoring(INDEX, new ScoreBasis(field, true, 0));
       for (int version = 1; version <= 256; version++) {
-        marks.add(CursorWeights.shifted(version, MarkShifts.counted(scoring)));
+        marks.add(CursorWeights.mark(scoring, version, true));
       }
     }
 
     assertThat(marks.size()).as("the distinct marks").isEqualTo(256_000);
+  }
+
+  @Test
+  void newSynonymsAgeAMarkByOneStride() {
+    String settings =
+        """
+        {"settings": {"analysis": {
+          "filter": {"same": {"type": "synonym_graph", "synonyms": ["nurse, %s"]}},
+          "analyzer": {"asking": {"tokenizer": "standard", "filter": ["same"]}}}}}""";
+    String before = Schema.define(settings.formatted("rn").getBytes(UTF_8));
+    String changed =
+        Editions.begin(Schema.parse(before), StrictJson.stored(settings.formatted("carer")), 2, 0, 17);
+
+    assertThat(CursorWeights.versionOf(scoring(changed), CursorWeights.mark(scoring(before), 9000, true)))
+        .isEqualTo(9000 - Statistics.VERSION_STRIDE);
+  }
+
+  /** So a router needs neither to know when the level rose, nor to try both readings. */
+  @ParameterizedTest
+  @ValueSource(floats = {SCORE, 1, 2, -1, Float.MIN_VALUE, Float.MIN_NORMAL, Float.MAX_VALUE, 0})
+  void aMarkOfEitherLevelSaysHowToReadItAndLeavesItsScore(float score) {
+    var random = new SplittableRandom(2);
+    for (int i = 0; i < 2000; i++) {
+      long period = score == 0 || i % 4 < 2 ? 15_000_000 + i : 0;
+      var scoring = new CursorWeights.Scoring(INDEX, new ScoreBasis(i, true, period));
+      int version = 1 + random.nextInt(VERSION);
+      double shown = ScoreMarks.marked(score, CursorWeights.mark(scoring, version, i % 2 == 0));
+
+      assertThat((float) shown).isEqualTo(score);
+      assertThat(CursorWeights.versionOf(scoring, ScoreMarks.in(shown, period != 0))).isEqualTo(version);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {13, 14, 15, 16})
+  void aScoreThatHasLostDigitsNamesNoOtherKeptVersion(int digits) {
+    CursorWeights.Scoring scoring = scoring(INDEX.definition());
+    for (int version = 5000; version < 5256; version++) {
+      double shown = ScoreMarks.marked(SCORE, CursorWeights.mark(scoring, version, true));
+      double sent = new BigDecimal(shown).round(new MathContext(digits)).doubleValue();
+      int named = CursorWeights.versionOf(scoring, ScoreMarks.in(sent, false));
+
+      assertThat(named == version || Math.abs(named - version) > 256).as("%d for %d", named, version).isTrue();
+    }
+  }
+
+  private static CursorWeights.Scoring scoring(String definition) {
+    return new CursorWeights.Scoring(new IndexInfo(1, "jobs", definition, 1, 0), new ScoreBasis(0, true, 0));
   }
 
   private static Hit hitOfYesterday(SearchRequest search) {

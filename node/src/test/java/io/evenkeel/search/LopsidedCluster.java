@@ -184,7 +184,7 @@ abstract class LopsidedCluster {
     assertThat(world.runUntil(first::isDone, FanOut.LONGEST_WAIT)).isTrue();
     var parts = parts(router, maps, fanOut, records);
     var result =
-        new RunningSearch(parts, INDEX, parse(body), 1, null, router)
+        new RunningSearch(parts, INDEX, parse(body), Cursors.Mark.NONE, null, router)
             .start(router.nowNanos(), null, null);
     afterStart.accept(maps);
     assertThat(world.runUntil(result::isDone, Duration.ofSeconds(60))).isTrue();

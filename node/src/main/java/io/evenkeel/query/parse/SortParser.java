@@ -38,6 +38,7 @@ public final class SortParser {
     MAX
   }
 
+  private static final int WEIGHTS_LEVEL = 17;
   private static final int MAX_KEYS = 16;
   private static final int MAX_ORIGINS = 100;
 
@@ -73,6 +74,11 @@ public final class SortParser {
   }
 
   private SortField field(String name, Options options) {
+    if (name.equals("_weights") && context.schema().field(name) == null && !options.has("unmapped_type")) {
+      context.requireLevel(WEIGHTS_LEVEL, "a sort by [_weights]");
+      options.choice("order", Order.ASC);
+      return keyword(SortKey.Keyword.WEIGHTS);
+    }
     boolean descending =
         options.choice("order", name.equals("_score") ? Order.DESC : Order.ASC) == Order.DESC;
     return switch (name) {

@@ -62,6 +62,14 @@ public sealed interface SortKey {
   /** The value is {@code SortValue.of(keyword)}, or {@link #missing()}. */
   record Keyword(String field, boolean descending, boolean useMax, boolean missingFirst)
       implements SortKey {
+    /**
+     * The sort by {@code _weights}. No listing has a value, and routers put a 64-bit check of the
+     * scores' weights in its place, for which a score has no room. It is not added unasked, since
+     * programs count on one value for each key. Ask for it if a cursor can reach another index. See
+     * journal/score-cursors.md.
+     */
+    public static final Keyword WEIGHTS = new Keyword(LuceneLayout.ABSENT + "_weights", false, false, false);
+
     /** The value of a listing without a keyword. */
     public SortValue missing() {
       return SortValue.of(missingFirst == descending ? 1 : -1);

@@ -23,6 +23,7 @@ import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.search.CursorWeights;
+import io.evenkeel.search.Cursors;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.search.Union;
@@ -139,7 +140,7 @@ public record Searcher(
                               schemas,
                               request.from(),
                               request.size(),
-                              pinned == null ? 0 : pinned.mark());
+                              pinned == null ? Cursors.Mark.NONE : pinned.mark());
                       return answer(selected, results, union, partialAllowed);
                     },
                     request.aggregations().isEmpty()
