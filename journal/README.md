@@ -160,4 +160,5 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Tasks and scrolls behind stateless routers](long-operations.md)
 - [Scrolls under writes](scrolls-under-writes.md)
 - [Exact scrolls, on pinned views](pinned-views.md)
+- [How a cursor by score names its weights](score-cursors.md)
 - [What a bulk costs a router](cost-of-a-bulk.md)

@@ -306,6 +306,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A lost server that returned in an outage offered superseded listings as missing](return-in-an-outage-sets-aside-everything.md) | Fixed |
 | [A replaced server that returned put stale and deleted listings into scores](returned-server-skews-scores.md) | Fixed |
 | [A paused server gave a moment an old mapping and old aliases](returning-server-revives-an-old-definition.md) | Fixed |
+| [A score that had lost its last digit got other weights](rounded-cursor-gets-other-weights.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A scoped user could block another's ids, and learn of hidden fields and listings](scope-gaps-in-ids-and-sources.md) | Fixed |
 | [A scoped user could read hidden fields' names, and take its alias's name](scope-gaps-in-mappings-and-aliases.md) | Fixed |

@@ -197,7 +197,8 @@ public final class CursorWeights {
 
   /** The statistics that a mark of one index stands for. */
   CompletableFuture<Statistics> find(Scoring scoring, int mark) {
-    return ofVersion(scoring.index, versionOf(scoring, mark)).thenApply(found -> found.orElseThrow(CursorWeights::expired));
+    return ofVersion(scoring.index, versionOf(scoring, mark))
+        .thenApply(found -> found.orElseThrow(CursorWeights::expired));
   }
 
   /** The newest statistics of an index, once there are any. */
@@ -233,7 +234,8 @@ public final class CursorWeights {
                   .thenCompose(
                       mark ->
                           wanted == 0 || wanted == mark
-                              ? CompletableFuture.completedFuture(pinned(mark, indexes, newest, plan))
+                              ? CompletableFuture.completedFuture(
+                                  pinned(mark, indexes, newest, plan))
                               : registered(indexes, wanted, plan));
             });
   }

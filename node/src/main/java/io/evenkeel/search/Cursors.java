@@ -69,9 +69,11 @@ public final class Cursors {
     List<SortValue> marked = new ArrayList<>(values);
     for (int key = 0; key < marked.size(); key++) {
       if (plan.sort().get(key) instanceof SortKey.Score) {
-        marked.set(key, SortValue.ofDouble(ScoreMarks.marked(values.get(key).asDouble(), mark.inScore)));
+        marked.set(
+            key, SortValue.ofDouble(ScoreMarks.marked(values.get(key).asDouble(), mark.inScore)));
       } else if (plan.sort().get(key).equals(SortKey.Keyword.WEIGHTS)) {
-        marked.set(key, mark.check == null ? SortKey.Keyword.WEIGHTS.missing() : SortValue.of(mark.check));
+        marked.set(
+            key, mark.check == null ? SortKey.Keyword.WEIGHTS.missing() : SortValue.of(mark.check));
       }
     }
     return marked;

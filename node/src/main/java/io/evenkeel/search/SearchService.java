@@ -224,7 +224,8 @@ public final class SearchService {
   }
 
   /** Throws if the cursor is of other weights, unless the caller has fixed them. */
-  private Cursors.Mark markOf(IndexInfo index, SearchRequest request, Statistics used, boolean fixed) {
+  private Cursors.Mark markOf(
+      IndexInfo index, SearchRequest request, Statistics used, boolean fixed) {
     Plan plan = request.plan();
     if (!CursorWeights.applyTo(plan)) {
       return Cursors.Mark.NONE;

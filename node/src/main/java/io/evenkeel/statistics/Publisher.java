@@ -138,7 +138,10 @@ public final class Publisher {
     sizes = host.sizes;
     announcements = host.announcements;
     owners = host.owners;
-    numbers = new VersionNumbers(host.indexFolder.resolve(edition.folderName(), "statistics"), earlier == null ? null : earlier.numbers);
+    numbers =
+        new VersionNumbers(
+            host.indexFolder.resolve(edition.folderName(), "statistics"),
+            earlier == null ? null : earlier.numbers);
     mirror = new Mirror(edition, loop, calls, tree);
     recounts = new RecountSchedule(loop.nowNanos());
   }
@@ -207,7 +210,8 @@ public final class Publisher {
           byEdition.keySet().removeIf(each -> each.hasEnded(map));
           for (IndexInfo each : map.indexes()) {
             Publisher searched =
-                byEdition.computeIfAbsent(Edition.searched(each), key -> new Publisher(key, host, null));
+                byEdition.computeIfAbsent(
+                    Edition.searched(each), key -> new Publisher(key, host, null));
             Edition next = Edition.next(each);
             if (next != null) {
               byEdition.computeIfAbsent(next, _ -> new Publisher(next, host, searched));

@@ -51,7 +51,8 @@ public final class Statistics implements TermStatistics {
     counts.forEach((term, docFreq) -> docFreqs.put(Hashes.of(term, 0, term.length), docFreq));
     fields.put(name, new Field(counts, docFreqs));
     long terms = Hashes.of(counts.terms(), 0, counts.terms().length);
-    digest += Hashes.of(List.of(name, counts.docCount(), counts.sumTotalTermFreq(), terms).toString());
+    digest +=
+        Hashes.of(List.of(name, counts.docCount(), counts.sumTotalTermFreq(), terms).toString());
   }
 
   /** A hash of the counts. */

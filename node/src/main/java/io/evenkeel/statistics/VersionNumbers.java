@@ -81,7 +81,8 @@ final class VersionNumbers {
     int last = newest == null ? noted : newest.version();
     if (last == 0) {
       int before = earlier == null ? 0 : earlier.newestNoted;
-      lastGiven = 1 + (before == 0 ? random.nextInt(ALL) : (before + EDITION_LEAP + leap(random)) % ALL);
+      lastGiven =
+          1 + (before == 0 ? random.nextInt(ALL) : (before + EDITION_LEAP + leap(random)) % ALL);
     } else if (newest != null
         && Arrays.equals(CODEC.encode(counts), CODEC.encode(newest.counts()))) {
       return last;

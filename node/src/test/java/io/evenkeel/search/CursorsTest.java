@@ -16,12 +16,12 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.Hit;
+import io.evenkeel.schema.Editions;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.statistics.Statistics;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
-import io.evenkeel.statistics.Statistics;
-import io.evenkeel.schema.Editions;
-import io.evenkeel.schema.json.StrictJson;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
@@ -44,7 +44,8 @@ class CursorsTest {
   @Test
   void aScoreSentBackAsTextGivesTheVersionAndTheExactScore() {
     var hit = new Hit("a", 0, 1, 1, 0, SCORE, List.of(SortValue.ofDouble(SCORE)));
-    double shown = Cursors.marked(after(0), hit, new Cursors.Mark(VERSION, null)).sort().getFirst().asDouble();
+    double shown =
+        Cursors.marked(after(0), hit, new Cursors.Mark(VERSION, null)).sort().getFirst().asDouble();
 
     Plan next = after(Double.parseDouble(Double.toString(shown)));
 
@@ -148,9 +149,12 @@ class CursorsTest {
           "analyzer": {"asking": {"tokenizer": "standard", "filter": ["same"]}}}}}""";
     String before = Schema.define(settings.formatted("rn").getBytes(UTF_8));
     String changed =
-        Editions.begin(Schema.parse(before), StrictJson.stored(settings.formatted("carer")), 2, 0, 17);
+        Editions.begin(
+            Schema.parse(before), StrictJson.stored(settings.formatted("carer")), 2, 0, 17);
 
-    assertThat(CursorWeights.versionOf(scoring(changed), CursorWeights.mark(scoring(before), 9000, true)))
+    assertThat(
+            CursorWeights.versionOf(
+                scoring(changed), CursorWeights.mark(scoring(before), 9000, true)))
         .isEqualTo(9000 - Statistics.VERSION_STRIDE);
   }
 
@@ -166,7 +170,8 @@ class CursorsTest {
       double shown = ScoreMarks.marked(score, CursorWeights.mark(scoring, version, i % 2 == 0));
 
       assertThat((float) shown).isEqualTo(score);
-      assertThat(CursorWeights.versionOf(scoring, ScoreMarks.in(shown, period != 0))).isEqualTo(version);
+      assertThat(CursorWeights.versionOf(scoring, ScoreMarks.in(shown, period != 0)))
+          .isEqualTo(version);
     }
   }
 
@@ -179,12 +184,15 @@ class CursorsTest {
       double sent = new BigDecimal(shown).round(new MathContext(digits)).doubleValue();
       int named = CursorWeights.versionOf(scoring, ScoreMarks.in(sent, false));
 
-      assertThat(named == version || Math.abs(named - version) > 256).as("%d for %d", named, version).isTrue();
+      assertThat(named == version || Math.abs(named - version) > 256)
+          .as("%d for %d", named, version)
+          .isTrue();
     }
   }
 
   private static CursorWeights.Scoring scoring(String definition) {
-    return new CursorWeights.Scoring(new IndexInfo(1, "jobs", definition, 1, 0), new ScoreBasis(0, true, 0));
+    return new CursorWeights.Scoring(
+        new IndexInfo(1, "jobs", definition, 1, 0), new ScoreBasis(0, true, 0));
   }
 
   private static Hit hitOfYesterday(SearchRequest search) {

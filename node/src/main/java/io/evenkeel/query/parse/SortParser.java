@@ -74,7 +74,9 @@ public final class SortParser {
   }
 
   private SortField field(String name, Options options) {
-    if (name.equals("_weights") && context.schema().field(name) == null && !options.has("unmapped_type")) {
+    if (name.equals("_weights")
+        && context.schema().field(name) == null
+        && !options.has("unmapped_type")) {
       context.requireLevel(WEIGHTS_LEVEL, "a sort by [_weights]");
       options.choice("order", Order.ASC);
       return keyword(SortKey.Keyword.WEIGHTS);

@@ -68,7 +68,8 @@ public sealed interface SortKey {
      * programs count on one value for each key. Ask for it if a cursor can reach another index. See
      * journal/score-cursors.md.
      */
-    public static final Keyword WEIGHTS = new Keyword(LuceneLayout.ABSENT + "_weights", false, false, false);
+    public static final Keyword WEIGHTS =
+        new Keyword(LuceneLayout.ABSENT + "_weights", false, false, false);
 
     /** The value of a listing without a keyword. */
     public SortValue missing() {

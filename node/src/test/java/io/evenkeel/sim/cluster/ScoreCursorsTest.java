@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.evenkeel.http.Caller;
-import io.evenkeel.query.ScoreMarks;
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.query.ScoreMarks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -69,7 +69,10 @@ class ScoreCursorsTest {
                     .formatted(analyzer));
             run.pass(5);
 
-            assertThat(Math.floorMod(weightsOf(cursorOf(search("east", null).json())) - weightsOf(before), 1 << 24))
+            assertThat(
+                    Math.floorMod(
+                        weightsOf(cursorOf(search("east", null).json())) - weightsOf(before),
+                        1 << 24))
                 .isBetween(1 << 21, 3 << 20);
             assertThat(search("east", before.setNull(2)).status()).isEqualTo(404);
           }
