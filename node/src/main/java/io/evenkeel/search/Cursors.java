@@ -18,7 +18,7 @@ public final class Cursors {
   /**
    * What a page's hits carry as cursors.
    *
-   * @param check the value of {@link SortKey#WEIGHTS}, or null if the sort has no such key
+   * @param check the value of {@link SortKey.Keyword#WEIGHTS}, or null if the sort has no such key
    */
   public record Mark(int inScore, @Nullable String check) {
     public static final Mark NONE = new Mark(0, null);
