@@ -17,8 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Cursors by score that outlive their weights or reach another index, through two routers. */
 class ScoreCursorsTest {
   private static final int LISTINGS = 20;
-  private static final String SEARCH =
-      "POST /%s/_search {'size': 6, 'query': {'match': {'title': 'nurse'}}, 'sort': ['_score', '_id', '_weights']%s}";
 
   private BackupScript run;
   private int requests;
@@ -89,7 +87,10 @@ class ScoreCursorsTest {
 
   private Answer search(String target, JsonNode cursor) {
     String after = cursor == null ? "" : ", 'search_after': " + cursor;
-    return run.send(requests++ % 2, Caller.LOCAL, SEARCH.formatted(target, after)).get();
+    String request =
+        "POST /%s/_search {'size': 6, 'query': {'match': {'title': 'nurse'}}, 'sort': ['_score', '_id', '_weights']%s}"
+            .formatted(target, after);
+    return run.send(requests++ % 2, Caller.LOCAL, request).get();
   }
 
   private void ok(String request) {
