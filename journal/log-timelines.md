@@ -65,7 +65,7 @@ We first held that no system could tell these two cases. Both arguments looked a
 | Case | What tells it | So |
 |---|---|---|
 | [A third cluster restores before the original's next round](bugs/third-cluster-reads-a-copys-rounds.md) | A running original marks the copy's label in that round. A dead one never does. | The restore waits until the branches change, or 90 s have passed since the last round of an earlier label. That is the longest interval and a restore's usual patience. The interval itself is not in the repository. |
-| [A copy is made with its memory, and shares the label](bugs/copy-with-memory-shares-the-label.md) | Machines that were moved leave one series of rounds, and a copy leaves two. | A router's uuids count up from a random one, so its copy repeats them. A replay that reads a repeat gets a 409, and so does one that reads a round which was repeated within 90 s. The names keep their format. |
+| [A copy is made with its memory, and shares the label](bugs/copy-with-memory-shares-the-label.md) | Machines that were moved leave one series of rounds, and a copy leaves two. | A router's uuids count up from a random one, so its copy repeats them. A replay that reads a repeat gets a 409, and so does one that reads a round which was repeated within 90 s. The names keep their format. A router with no such memory takes a new label when it takes over the log, so its copy is a rival like any other. |
 
 Overlapping marks would not show the second, since a router that was paused writes such a round too.
 
@@ -94,7 +94,7 @@ An original that is cut off from the repository for over 90 s is, to a third clu
 - Each round lists `branches/`, and adds one entry to the coordinators' log.
 - Each round sends every server two small messages, and each server syncs one batch, with a row for each of its groups. The round waits for a member of each group that knows the last file, and for two syncs. This was not measured on many machines.
 - A snapshot lists the log twice, and a restore to a moment twice more.
-- Another cluster's restore to a moment waits up to 90 s if the source has restarted that recently.
+- Another cluster's restore to a moment waits up to 90 s if the source has taken a new label that recently.
 - After a return, the log waits for one scan of the logged indexes. Moments until its end are refused.
 
 ## Limits
@@ -103,4 +103,5 @@ An original that is cut off from the repository for over 90 s is, to a third clu
 - A snapshot that begins while no server answers takes the last branch. If the disks turn out to be old, it fails and says so.
 - If every copy of some group that knew the newest file is lost or replaced, and the coordinators were down when it was written or the cluster was at feature level 16, a branch begins needlessly. The reply to `latest` names the period.
 - The case under [What no system can tell](#what-no-system-can-tell).
-- A copy that has its servers' memory but not its router's [still shares the label](bugs/copy-with-memory-shares-the-label.md). At level 16 every copy does.
+- At level 16 every copy shares the label.
+- A copy with its router's memory shows only once both have shipped a round, and only while the log has both rounds.

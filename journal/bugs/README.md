@@ -183,7 +183,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [A copy of a cluster supplied the original's moments](copy-supplies-moments.md) | Partly fixed |
-| [A copy with the cluster's memory mixed its rounds into the original's](copy-with-memory-shares-the-label.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
@@ -204,6 +203,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A completion context's `path` worked only for a plain keyword](completion-context-by-path.md) | Fixed |
 | [The pages of a `composite` facet looped, or skipped buckets](composite-pages-loop.md) | Fixed |
 | [A cursor by score ended early at a new field, if its query weighed no term](constant-score-cursor-outlives-a-new-field.md) | Fixed |
+| [A copy with the cluster's memory mixed its rounds into the original's](copy-with-memory-shares-the-label.md) | Fixed |
 | [A terms facet was no longer exact while a server was away](cover-cuts-terms-facet.md) | Fixed |
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |
 | [A first server that reached no other gave a new index no statistics](cut-off-root-flattens-scores.md) | Fixed |

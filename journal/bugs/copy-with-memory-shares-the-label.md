@@ -1,6 +1,6 @@
 # A copy with the cluster's memory mixed its rounds into the original's
 
-Status: partly fixed
+Status: fixed
 Kind: wrong answer
 
 **Found by** checking the argument that no system could tell.
@@ -9,10 +9,8 @@ Kind: wrong answer
 
 **Cause.** A cluster takes a new label only when its servers have restarted.
 
-**Fix.** [The two routers now repeat each other's uuids](../log-timelines.md#what-the-repository-alone-shows), and a replay that meets a repeat gets a 409. That holds once both have shipped a round.
+**Fix.** [The two routers now repeat each other's uuids](../log-timelines.md#what-the-repository-alone-shows), and a replay that meets a repeat gets a 409. That holds once both have shipped a round. A copy's router that has no such memory takes a new label, as every router now does that takes over the log, and the original sets that aside.
 
-**Open.** A copy of the servers' memory, whose own router takes over the log before the original's next round, shares the label and repeats nothing. A new label for each router's turn would let the original set it aside. That adds a file to `branches/` at each failover, and has not been tried.
+**Test.** `LogBesideACopyTest.aRoundOfACopyWithTheClustersMemoryIsRefused` and `aRouterThatTakesOverTheLogWritesUnderANewLabelAndLosesNoMoment`. The simulator runs one cluster, so each plays one side.
 
-**Test.** `LogBesideACopyTest.aRoundOfACopyWithTheClustersMemoryIsRefused`. Open: `aCopyWithOnlyItsServersMemoryHidesNoWrite`.
-
-**Cost.** A restore to a moment lists the log once more.
+**Cost.** A restore to a moment lists the log once more. Each failover of the log adds an empty file to `branches/`, and a row for each group to each server's notes.

@@ -13,4 +13,4 @@ Kind: wrong answer
 
 **Test.** `LogBesideACopyTest.aThirdClusterWaitsToSeeWhetherTheOriginalRuns`.
 
-**Cost.** Another cluster's restore to a moment waits up to 90 s after the source has restarted.
+**Cost.** Another cluster's restore to a moment waits up to 90 s after the source, or the router that ships its log, has restarted.

@@ -82,6 +82,20 @@ public record Branching(SnapshotParts parts, Archive archive) {
     return last;
   }
 
+  /**
+   * The same, for a router that takes over the log. It adds no round to another router's label,
+   * since its servers may be a copy that was made with their memory, and so have never restarted.
+   */
+  Branch takeOver() {
+    Branch last = join();
+    if (parts.coordination().map().featureLevel() < Witness.LEVEL
+        || new Log(archive.blobs())
+            .rounds().stream().noneMatch(round -> last.labels(Log.uuidOf(round)))) {
+      return last;
+    }
+    return begin(last.relabelled(lastMillisOf(last), parts.time().millis()));
+  }
+
   /** The time of the newest file that old disks know under any of these labels, or 0. */
   private long keptMillis(List<Branch> labels) {
     return labels.reversed().stream()

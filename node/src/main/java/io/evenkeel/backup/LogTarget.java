@@ -105,7 +105,7 @@ final class LogTarget {
   }
 
   private void join(Branching branching) {
-    Branch joined = branching.join();
+    Branch joined = branch.equals(Branch.UNLABELLED) ? branching.takeOver() : branching.join();
     if (joined.number() != branch.number() && !snapshots.isEmpty()) {
       throw new Outdated();
     }

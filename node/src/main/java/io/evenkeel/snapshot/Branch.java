@@ -16,7 +16,8 @@ import java.util.stream.LongStream;
  * back from old disks. It is stored as the name of an empty file.
  *
  * @param number rises from 0 with each of the cluster's branches. It has one more label for each
- *     time that all the servers have restarted, and two routers may begin one each
+ *     time that all the servers have restarted or another router has taken over the log, and two
+ *     routers may begin one each
  * @param label how the uuids of its snapshots, rounds and global changes start
  * @param beganMillis when the label did
  * @param keptMillis the time of the last file of the branch before that the old disks knew of, or 0

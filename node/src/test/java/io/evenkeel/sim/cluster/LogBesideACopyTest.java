@@ -81,9 +81,8 @@ class LogBesideACopyTest {
         run -> {
           run.begin("1s");
           Branch first = Branches.in(run.blobs()).all().getFirst();
-          run.restartRouters(_ -> {});
+          run.pass(18);
           assertThat(Branches.in(run.blobs()).all()).containsExactly(first);
-          run.pass(3);
           var log = new Log(run.blobs());
           var earlier = new ArrayList<String>();
           whileStopped(run, () -> earlier.addAll(log.rounds()));
@@ -141,8 +140,12 @@ class LogBesideACopyTest {
           assertThat(ids(run, now)).containsExactly(1, 2, 3);
           assertThat(ids(run, "latest")).containsExactly(1, 2, 3);
           assertThat(ids(run, run.add(4))).containsExactly(1, 2, 3, 4);
-          assertThat(Branches.in(run.blobs()))
-              .isEqualTo(new Branches(List.of(own, copys), List.of(copys)));
+          Branches branches = Branches.in(run.blobs());
+          assertThat(branches.all())
+              .startsWith(own, copys)
+              .hasSize(next.equals("router") ? 3 : 2)
+              .allMatch(each -> each.number() == 0);
+          assertThat(branches.rivals()).containsExactly(copys);
           assertThat(log.rounds()).contains(round);
         });
   }
@@ -385,23 +388,24 @@ class LogBesideACopyTest {
         });
   }
 
-  /** Its servers pass for the label's writers, and its router draws a uuid of its own. */
+  /** To a copy with its servers' memory, that is all that has happened. */
   @Test
-  @KnownBug(value = "copy-with-memory-shares-the-label", failsAt = "a moment of the original's")
-  void aCopyWithOnlyItsServersMemoryHidesNoWrite() {
+  void aRouterThatTakesOverTheLogWritesUnderANewLabelAndLosesNoMoment() {
     play(
         run -> {
           run.begin("1m");
           run.pass(60);
+          Branch first = Branches.in(run.blobs()).all().getFirst();
           long moment = run.add(2);
-          addRound(run, Branches.in(run.blobs()).all().getFirst());
-          run.pass(65);
+          var earlier = new ArrayList<String>();
+          run.restartRouters(log -> earlier.addAll(log.rounds()));
+          run.pass(130);
 
-          if (run.restore(moment).status() == 200) {
-            assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt())
-                .as("a moment of the original's")
-                .isEqualTo(2);
-          }
+          assertThat(new Log(run.blobs()).rounds().stream().filter(each -> !earlier.contains(each)))
+              .isNotEmpty()
+              .noneMatch(round -> first.labels(Log.uuidOf(round)));
+          assertThat(Branches.in(run.blobs()).all()).map(Branch::number).containsExactly(0, 0);
+          assertThat(ids(run, moment)).containsExactly(1, 2);
         });
   }
 
