@@ -595,6 +595,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Preliminary searches added up to a false 413](preliminaries-are-charged-again.md) | Fixed |
 | [A date mapping with print_format was refused](print-format-refused.md) | Fixed |
 | [The Python client's `Document.init()` failed when its index existed](python-init-fails-on-existing-index.md) | Fixed |
+| [`GET /_recovery` gave a 404 while any index was being deleted](recoveries-fail-on-a-deleted-index.md) | Fixed |
 | [A redefinition refused single writes, and switched at 1.45x](redefinition-refuses-writes-and-ends-uneven.md) | Fixed |
 | [While one index was rebuilt, the others refused writes by query](refresh-waits-for-another-index.md) | Fixed |
 | [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |

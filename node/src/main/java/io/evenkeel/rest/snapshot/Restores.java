@@ -318,7 +318,7 @@ record Restores(
         restored.indexes().selectLatest(IndexExpression.of(request.params()).withUnrestored());
     Collection<RepositoryJob> jobs = parts.jobs().all();
     // A job is listed before its indexes exist, and until they are open.
-    for (OpenIndex index : Lists.map(selected, restored.indexes()::reopen)) {
+    for (OpenIndex index : selected.stream().flatMap(this::unlessDeleted).toList()) {
       if (!activeOnly || !index.isWhole()) {
         ObjectNode shard =
             byName.putObject(index.name()).putArray("shards").addObject().setAll(parse(SHARD));
@@ -328,6 +328,17 @@ record Restores(
       }
     }
     return RestResponse.ok(byName);
+  }
+
+  private Stream<OpenIndex> unlessDeleted(OpenIndex index) {
+    try {
+      return Stream.of(restored.indexes().reopen(index));
+    } catch (ApiException e) {
+      if (e.status() != 404) {
+        throw e;
+      }
+      return Stream.empty();
+    }
   }
 
   private void describe(ObjectNode shard, RestoreNote note, Collection<RepositoryJob> jobs) {

@@ -2,6 +2,7 @@ package io.evenkeel.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class InterruptedRestoreTest {
@@ -22,6 +24,20 @@ class InterruptedRestoreTest {
   @Test
   void anotherIndexOfTheSameNameDoesNotPassForTheRestoredOne() {
     new Restore(Restore::replaceIndex).run();
+  }
+
+  @Test
+  void theListOfRecoveriesPassesOverAnIndexThatIsBeingDeleted() {
+    BackupScript.play(
+        run -> {
+          var replies = new ArrayList<Supplier<Answer>>();
+          for (int millis = 0; millis < 100; millis++) {
+            replies.add(
+                run.send(0, Caller.LOCAL, millis == 30 ? "DELETE /jobs" : "GET /_recovery"));
+            run.world.runFor(Duration.ofMillis(1));
+          }
+          assertThat(replies).map(Supplier::get).allMatch(reply -> reply.status() == 200);
+        });
   }
 
   private static final class Restore extends SnapshotRun {
