@@ -54,17 +54,30 @@ An array of ranks for each base would remove them. An ordinary search pays one t
 
 ## The other ways of keeping an old view
 
-The aim was also to replace four of them. None turned out to be this job.
+The aim was also to replace four of them. A second look, with figures, again found that none is this job. A pinned view keeps *places* for hours, on disk, and shows current versions. The others keep something else, for one request, or for nobody in particular.
 
-| Way | Why it stays |
-|---|---|
-| `HeldViews` | The steps of one search must count and *show* the old versions, within milliseconds and with no fsync. A pinned view never shows one. |
-| `ReplacedVersions` | Every search fetches the version that it found. A pin for each would cost a round to all servers. |
-| Old maps | They say who answers for a share. A pinned view uses each page's own. |
-| Cursors' marks | `search_after` opens nothing, so nothing could be pinned for it. |
+| Way | Keeps | On a pinned view |
+|---|---|---|
+| `ReplacedVersions` | The sources that a running search has found, in memory | Every search would need a view. Opening one takes 20 ms, where a search takes 3.2 ms. One pin that always stands would make edits write 34% more bytes: 1,419 to 1,451 MB against 1,053 to 1,079, with no clear change in CPU. |
+| `HeldViews` | A server's index, between the steps of one search that writes have upset | The steps must count and show the old versions. A pinned view counts facets by current values, so the steps would still disagree. It would need a second kind of view, which is what `HeldViews` is. |
+| Old maps | Who answers for a share, while a frame is under way | A pinned view rests on them: each of its pages names a map. |
+| Cursors' marks | Term statistics, for a client that has opened nothing | Each first page by score would open a view, and nobody would close it. |
+
+The figures are of 150,000 listings of 40 words, on three servers that shared four cores of a busy host. Bytes are of three passes each that edited every listing, and times are medians of 200 requests.
+Keeping replaced versions in memory for views too would end a scroll at each restart. A common interface over the four would delete nothing.
+
+What did go is the second way of reading a mark, with its two timers: see [score cursors](score-cursors.md).
 
 The scroll's own machinery is replaced: `UnpinnedCursor`, `DeferredIds`, `ScrollMatches`, `Node.PastCursor` and the index's first sequence numbers serve only level 16, and go when that does.
 
 ## Point in time and slices
 
 `Views.open` takes any first search, `Views.in` puts any plan into a view, and places are kept for each search. So a point in time is a `PinnedView` in an id, whose seal is its start. A slice is one more filter.
+
+A page by `from` also needs the places of listings that have left: see [the bug](bugs/point-in-time-by-from-skips.md). On the cluster above, pages of 100 took, in one run:
+
+| Since the start | The first page | The others |
+|---|---|---|
+| No writes | 22 ms | 10 ms |
+| 2% deleted | 375 ms | 33 ms |
+| All edited | 6.8 s | 87 ms |
