@@ -54,7 +54,11 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, Rules rules) {
       DecimalMark mark,
       @Nullable MixedFormat format,
       boolean codes,
-      boolean geohashes) {}
+      boolean geohashes) {
+    Field with(DecimalMark other) {
+      return new Field(type, other, format, codes, geohashes);
+    }
+  }
 
   /** A value that the cluster would take, as something that it is unlikely to mean. */
   static final class Misread extends Exception {
@@ -131,7 +135,8 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, Rules rules) {
     } else if (value.isTextual() && field != null && converts(type)) {
       if (value.textValue().length()
           <= (rules == Rules.STORED && type.equals("date") ? DateOrder.LONGEST : Values.SHORT)) {
-        return respell(path, field, value.textValue().strip());
+        Field read = value instanceof NumberCell ? field.with(DecimalMark.POINT) : field;
+        return respell(path, read, value.textValue().strip());
       }
     }
     return type.equals("geo_point") && Values.isNowhere(value) ? NullNode.instance : value;

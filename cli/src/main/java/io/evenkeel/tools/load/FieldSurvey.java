@@ -176,10 +176,11 @@ final class FieldSurvey {
       }
       digitsAreCodes = digitsAreCodes || namedLikeCode || leadingZero != null;
       BigDecimal byPoint = DecimalMark.POINT.parse(text);
-      BigDecimal byComma = DecimalMark.COMMA.parse(text);
+      BigDecimal byComma = value instanceof NumberCell ? byPoint : DecimalMark.COMMA.parse(text);
       addNumber(byPoint, byComma, example);
       marks.add(byPoint, byComma, example);
-      if (byPoint != null || byComma != null) {
+      if ((byPoint != null || byComma != null)
+          && !(value instanceof NumberCell cell && cell.isShownRounded())) {
         codes.add(example);
       }
     } else {

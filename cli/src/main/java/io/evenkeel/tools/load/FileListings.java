@@ -1,6 +1,5 @@
 package io.evenkeel.tools.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
@@ -16,7 +15,7 @@ public final class FileListings {
   /** Refuses a file with a row that cannot be read. */
   public static List<ObjectNode> read(Path path) throws IOException {
     var listings = new ArrayList<ObjectNode>();
-    new ListingFile(path, UTF_8, Shape.DETECTED)
+    new ListingFile(path, null, Shape.DETECTED)
         .read(
             "Reading",
             row -> {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The first pass over a file: its fields by dotted path, and whether it is fit to load at all. */
 final class FileSurvey implements Consumer<FileRow> {
-  private static final int MAX_FIELDS = 1000;
+  static final int MAX_FIELDS = 1000;
 
   private final Map<String, FieldSurvey> fields = new LinkedHashMap<>();
   private final List<String> notes = new ArrayList<>();

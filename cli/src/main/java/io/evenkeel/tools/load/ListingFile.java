@@ -1,5 +1,8 @@
 package io.evenkeel.tools.load;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.evenkeel.runtime.CommandException;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
@@ -11,46 +14,58 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** A file of listings, gzipped or not. Its first line tells its format, unless that is given. */
+/** A file of listings, gzipped or not. Its start tells its format, unless that is given. */
 final class ListingFile {
   /** {@code JSON} is an array, or objects that span lines. */
   enum Format {
     JSONL,
     JSON,
-    CSV
+    CSV,
+    XML,
+    XLSX
   }
 
   private static final int BUFFER_SIZE = 1 << 16;
 
   /** More than the largest listing, so an object that is longer must hold several. */
-  private static final int PEEK_CHARS = 3 << 20;
+  static final int MAX_ROW_CHARS = 3 << 20;
 
   private static final int ROWS_AHEAD = 128;
 
-  /** How zip archives start, as .xlsx and .ods files do, and how .xls files do. */
-  private static final Set<String> WORKBOOKS = Set.of("504b0304", "d0cf11e0");
+  // How files start, with a character for each byte.
+  private static final String ZIP = "PK\3\4";
+  private static final String XLS = "\320\317\21\340";
+
+  /** A tag. In UTF-16 it has a byte order mark, and otherwise what is before it is passed over. */
+  private static final String XML = "(?:\357\273\277)?[ \t\r\n]*+(?=<)|(?=\377\376<|\376\377\0<)";
 
   private interface Reading<T> {
     T from(BufferedReader text, long skipped) throws IOException;
   }
 
   private final Path path;
-  private final Charset encoding;
+  private final @Nullable Charset encoding;
   private final Shape shape;
 
   /** Those of a table, once it has been scanned. */
   private @Nullable Backslashes backslashes;
 
-  ListingFile(Path path, Charset encoding, Shape shape) {
+  /** That of XML, likewise. */
+  private @Nullable XmlOutline outline;
+
+  /** That of a workbook, likewise. */
+  private @Nullable Sheet sheet;
+
+  ListingFile(Path path, @Nullable Charset encoding, Shape shape) {
     this.path = path;
     this.encoding = encoding;
     this.shape = shape;
@@ -77,15 +92,74 @@ final class ListingFile {
     if (Files.exists(path) && !Files.isRegularFile(path)) {
       throw new CommandException(path + " is not a plain file; it must be read twice.");
     }
-    open(Progress.reading(task, path), (text, skipped) -> read(text, skipped, sink));
+    String start;
+    try (InputStream file = Files.newInputStream(path);
+        InputStream bytes = unzipped(file)) {
+      start = new String(bytes.readNBytes(BUFFER_SIZE), ISO_8859_1);
+    }
+    Format format = shape.format();
+    Matcher xml =
+        Pattern.compile("(?:[^\n]*+\n){%d}(?:%s)".formatted(Math.max(0, shape.skipLines()), XML))
+            .matcher(start);
+    boolean hasTag = xml.lookingAt();
+    if (start.startsWith(XLS)) {
+      throw new CommandException(
+          path + " is an old workbook, or one with a password; save it as plain .xlsx or CSV.");
+    } else if (format == Format.XLSX || start.startsWith(ZIP)) {
+      readWorkbook(task, start.startsWith(ZIP), sink);
+    } else if (shape.sheet() != null) {
+      throw new CommandException("--sheet is for a workbook, which " + path + " is not.");
+    } else if (format == Format.XML || (format == null && hasTag)) {
+      readXml(task, hasTag ? xml.group() : "", sink);
+    } else {
+      open(Progress.reading(task, path), (text, skipped) -> read(text, skipped, sink));
+    }
+  }
+
+  private void readWorkbook(String task, boolean isZip, Consumer<FileRow> sink) throws IOException {
+    if (!isZip || (shape.format() != null && shape.format() != Format.XLSX)) {
+      throw new CommandException(
+          "%s is %sa workbook, so leave out --format.".formatted(path, isZip ? "" : "not "));
+    }
+    try (InputStream file = Files.newInputStream(path);
+        InputStream bytes = unzipped(file);
+        var parts = WorkbookParts.open(path, bytes instanceof ProxyInputStream ? bytes : null)) {
+      sheet = sheet == null ? Workbook.sheet(parts, shape) : sheet;
+      sheet.read(parts, task, sink);
+    }
+  }
+
+  private void readXml(String task, String before, Consumer<FileRow> sink) throws IOException {
+    XmlOutline document =
+        outline == null ? openXml(Files.newInputStream(path), before, XmlOutline::of) : outline;
+    outline = document;
+    openXml(
+        Progress.reading(task, path),
+        before,
+        xml -> {
+          XmlRows.read(xml, document, shape.rows(), sink);
+          return document;
+        });
+  }
+
+  /** Closes the file. */
+  private <T> T openXml(InputStream file, String before, Xml.Reading<T> reading)
+      throws IOException {
+    try (file;
+        InputStream bytes = unzipped(file)) {
+      bytes.skipNBytes(before.length());
+      long skipped = before.chars().filter(c -> c == '\n').count();
+      return Xml.read(path.toString(), bytes, encoding, skipped, reading);
+    }
   }
 
   /** Closes the bytes. */
   private <T> T open(InputStream bytes, Reading<T> reading) throws IOException {
+    Charset charset = Objects.requireNonNullElse(encoding, UTF_8);
     try (bytes;
         var text =
             new BufferedReader(
-                new JoinedFiles(new InputStreamReader(unzipped(bytes), encoding.newDecoder())),
+                new JoinedFiles(new InputStreamReader(unzipped(bytes), charset.newDecoder())),
                 BUFFER_SIZE)) {
       long skipped = 0;
       while (skipped < shape.skipLines() && text.readLine() != null) {
@@ -95,7 +169,7 @@ final class ListingFile {
     } catch (CharacterCodingException e) {
       throw new CommandException(
           "%s is not %s text; name its --encoding, such as windows-1252 or UTF-16."
-              .formatted(path, encoding),
+              .formatted(path, charset),
           e);
     }
   }
@@ -122,7 +196,7 @@ final class ListingFile {
       throws IOException {
     boolean detected = shape.rows().isEmpty();
     List<String> rows =
-        detected ? List.of(Envelope.find(start, start.length() < PEEK_CHARS)) : shape.rows();
+        detected ? List.of(Envelope.find(start, start.length() < MAX_ROW_CHARS)) : shape.rows();
     if (!rows.contains(Envelope.NONE)) {
       sink.accept(new FileRow.Note("The listings are the objects in " + Quote.all(rows) + "."));
       OtherLists others = JsonRows.readDocument(text, rows, skipped, sink);
@@ -168,7 +242,7 @@ final class ListingFile {
     String start = firstLine.strip();
     if (start.startsWith("```") || start.startsWith("//") || start.startsWith("<")) {
       throw new CommandException(
-          "The file starts with %s, which is not JSON or CSV; try --skip-lines or --format."
+          "The file starts with %s, which is not JSON, CSV or XML; try --skip-lines or --format."
               .formatted(Quote.of(start)));
     }
     if (start.matches("(?s)\\[[\\s\\[]*+([{\\]].*)?|\\[\\s*\\[\\s*[\"\\d].*")
@@ -180,8 +254,8 @@ final class ListingFile {
   }
 
   private static String peek(BufferedReader text) throws IOException {
-    var start = CharBuffer.allocate(PEEK_CHARS);
-    text.mark(PEEK_CHARS + 1);
+    var start = CharBuffer.allocate(MAX_ROW_CHARS);
+    text.mark(MAX_ROW_CHARS + 1);
     while (start.hasRemaining() && text.read(start) >= 0) {
       // A read may stop short.
     }
@@ -194,10 +268,6 @@ final class ListingFile {
     buffered.mark(4);
     byte[] magic = buffered.readNBytes(4);
     buffered.reset();
-    if (WORKBOOKS.contains(HexFormat.of().formatHex(magic))) {
-      throw new CommandException(
-          path + " is a workbook or a zip archive; save the sheet as CSV, or unpack the file.");
-    }
     if (!GzipCompressorInputStream.matches(magic, magic.length)) {
       return buffered;
     }

@@ -35,7 +35,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "load",
     description = {
-      "Load JSON Lines, a JSON array, CSV or an export, gzipped or not.",
+      "Load JSON, JSON Lines, CSV, an XML or RSS feed, .xlsx or an export, gzipped or not.",
       "Creates the index if needed, with a mapping inferred from the whole file. "
           + "A row that cannot be loaded is reported by line, and makes the exit code 1."
     })
@@ -96,7 +96,10 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Show the mapping and unreadable rows; send nothing.")
   private boolean dryRun;
 
-  @Option(names = "--format", paramLabel = "jsonl|json|csv", description = "Default: detected.")
+  @Option(
+      names = "--format",
+      paramLabel = "jsonl|json|csv|xml|xlsx",
+      description = "Default: detected.")
   private ListingFile.@Nullable Format format;
 
   @Option(names = "--separator", paramLabel = "CHAR", description = "Default: one of , ; | or tab.")
@@ -120,8 +123,11 @@ public final class LoadCommand implements Callable<Integer> {
       paramLabel = "FIELD",
       description =
           "A JSON field that holds listings, such as data.jobs or data.*, or . for none. "
-              + "It may be repeated. Default: detected.")
+              + "In XML, a listing's element. It may be repeated. Default: detected.")
   private List<String> rows = new ArrayList<>();
+
+  @Option(names = "--sheet", paramLabel = "NAME", description = "Default: a workbook's only one.")
+  private @Nullable String sheet;
 
   @Option(names = "--no-notices", description = "Every JSON object is a listing, however odd.")
   private boolean noNotices;
@@ -138,8 +144,8 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Whether a table's backslashes are escapes, as in a database's dump.")
   private @Nullable Boolean escapes;
 
-  @Option(names = "--encoding", description = "Default: UTF-8.")
-  private Charset encoding = UTF_8;
+  @Option(names = "--encoding", description = "Default: UTF-8, or the one that XML declares.")
+  private @Nullable Charset encoding;
 
   @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "How to read 01/02/2024.")
   private @Nullable DateOrder dateOrder;
@@ -185,8 +191,8 @@ public final class LoadCommand implements Callable<Integer> {
         path,
         encoding,
         new Shape(
-            format, separator, skipLines, columns, headings, quotes, escapes, rows, noNotices,
-            mapped));
+            format, separator, skipLines, columns, headings, quotes, escapes, rows, sheet,
+            noNotices, mapped));
   }
 
   private void preview(RowTally tally) throws IOException {

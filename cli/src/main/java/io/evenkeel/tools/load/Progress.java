@@ -19,8 +19,11 @@ public final class Progress {
   private Progress() {}
 
   static InputStream reading(String task, Path file) throws IOException {
-    ProgressBarBuilder bar = bar(task, Files.size(file)).setUnit(" KiB", 1024);
-    return ProgressBar.wrap(Files.newInputStream(file), bar);
+    return reading(task, Files.newInputStream(file), Files.size(file));
+  }
+
+  static InputStream reading(String task, InputStream bytes, long size) {
+    return ProgressBar.wrap(bytes, bar(task, size).setUnit(" KiB", 1024));
   }
 
   public static ProgressBarBuilder bar(String task, long total) {

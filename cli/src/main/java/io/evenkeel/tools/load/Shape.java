@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param headings the table's first row is its headings, whatever it looks like
  * @param quotes whether a table's cells may be quoted, as in CSV
  * @param escapes whether a table's backslashes escape, as in a database's dump
- * @param rows the dotted paths of the listings in each JSON object, or {@link Envelope#NONE}
+ * @param rows the dotted paths of the listings in XML or each JSON object, or {@link Envelope#NONE}
+ * @param sheet the name of a workbook's sheet
  * @param noNotices every JSON object there is a listing, whatever its keys
  * @param mapped the index's fields, which a table's headings may name
  */
@@ -26,8 +27,9 @@ record Shape(
     @Nullable Boolean quotes,
     @Nullable Boolean escapes,
     List<String> rows,
+    @Nullable String sheet,
     boolean noNotices,
     Map<String, JsonNode> mapped) {
   static final Shape DETECTED =
-      new Shape(null, null, 0, List.of(), false, null, null, List.of(), false, Map.of());
+      new Shape(null, null, 0, List.of(), false, null, null, List.of(), null, false, Map.of());
 }

@@ -107,7 +107,17 @@ class ListingFileTest {
   void aTableWithoutHeadingsLosesNoRow(String text) throws IOException {
     var named =
         new Shape(
-            null, null, 0, List.of("x", "y", "z"), false, null, null, List.of(), false, Map.of());
+            null,
+            null,
+            0,
+            List.of("x", "y", "z"),
+            false,
+            null,
+            null,
+            List.of(),
+            null,
+            false,
+            Map.of());
 
     assertRefused(text, "--columns");
     assertThat(Sample.read(folder, text, named).rows()).hasSize(2);
@@ -115,18 +125,21 @@ class ListingFileTest {
 
   @Test
   void headingsThatLookLikeValuesCanBeVouchedFor() throws IOException {
-    var vouched = new Shape(null, null, 0, List.of(), true, null, null, List.of(), false, Map.of());
+    var vouched =
+        new Shape(null, null, 0, List.of(), true, null, null, List.of(), null, false, Map.of());
 
     assertThat(Sample.read(folder, "2023,2024\n5,6\n", vouched).rows())
         .containsExactly("2: {'2023':5,'2024':6}");
   }
 
   private static Shape rowsIn(String... paths) {
-    return new Shape(null, null, 0, List.of(), false, null, null, List.of(paths), false, Map.of());
+    return new Shape(
+        null, null, 0, List.of(), false, null, null, List.of(paths), null, false, Map.of());
   }
 
   private static Shape quotes(boolean enclose) {
-    return new Shape(null, null, 0, List.of(), false, enclose, null, List.of(), false, Map.of());
+    return new Shape(
+        null, null, 0, List.of(), false, enclose, null, List.of(), null, false, Map.of());
   }
 
   private static String json(String text) {

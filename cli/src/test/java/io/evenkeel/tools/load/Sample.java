@@ -29,9 +29,9 @@ record Sample(List<String> rows, Map<String, String> types, String shown) {
     return read(folder, text.getBytes(UTF_8), NO_CHOICES, shape);
   }
 
-  private static Sample read(Path folder, byte[] bytes, FieldPlan.Choices choices, Shape shape)
+  static Sample read(Path folder, byte[] bytes, FieldPlan.Choices choices, Shape shape)
       throws IOException {
-    var file = new ListingFile(Files.write(folder.resolve("sample"), bytes), UTF_8, shape);
+    var file = new ListingFile(Files.write(folder.resolve("sample"), bytes), null, shape);
     var rows = new ArrayList<FileRow>();
     file.read("Reading", rows::add);
     var survey = new FileSurvey();
