@@ -23,7 +23,7 @@ class NodeJarIT {
           .noneMatch(name -> name.startsWith("io/evenkeel/tools/"));
       assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
           .contains("rocksdbjni")
-          .doesNotContain("evenkeel-", "commons-csv", "bcprov", "jline");
+          .doesNotContain("evenkeel-", "commons-csv", "woodstox", "bcprov", "jline");
     }
   }
 }

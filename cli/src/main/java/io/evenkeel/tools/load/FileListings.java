@@ -1,6 +1,5 @@
 package io.evenkeel.tools.load;
 
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
 import java.io.IOException;

@@ -26,7 +26,11 @@ final class Sheet {
    * @param columns those with a value below the skipped lines
    * @param merged the last row of each merged range that spans rows, by its first {@link #cell}
    */
-  record Extent(BitSet columns, LongIntHashMap merged) {}
+  record Extent(BitSet columns, LongIntHashMap merged) {
+    boolean isTable() {
+      return columns.cardinality() > 1;
+    }
+  }
 
   /** A value, and the rows that have it. */
   private record Span(TextNode value, int firstRow, int lastRow) {}
@@ -136,7 +140,8 @@ final class Sheet {
       }
       if (!value.textValue().isEmpty()) {
         hasValue = true;
-        spans.put(column, new Span(value, row, extent.merged().getOrDefault(cell(row, column), row)));
+        spans.put(
+            column, new Span(value, row, extent.merged().getOrDefault(cell(row, column), row)));
       }
     }
     if (hasValue) {
@@ -144,14 +149,14 @@ final class Sheet {
       for (int column : used) {
         Span span = spans.get(column);
         if (span == null || span.lastRow() < row) {
- cells.add(EMPTY);
-} else if (span.firstRow() < row && span.firstRow() == table.headingsLine()) {
+          cells.add(EMPTY);
+        } else if (span.firstRow() < row && span.firstRow() == table.headingsLine()) {
           throw new CommandException(
               "The headings are merged over lines %d to %d; pass --skip-lines %d with --columns A,B,C."
                   .formatted(span.firstRow(), span.lastRow(), span.lastRow()));
-} else {
-cells.add(span.value());
-}
+        } else {
+          cells.add(span.value());
+        }
       }
       table.add(row, cells, null);
     }

@@ -32,7 +32,7 @@ final class Workbook {
     this.parts = parts;
   }
 
-  /** The sheet that the user named, or else the only visible one with cells. */
+  /** The sheet that the user named, or else the only visible table. */
   static Sheet sheet(WorkbookParts parts, Shape shape) throws IOException {
     return new Workbook(parts).choose(shape);
   }
@@ -56,6 +56,10 @@ final class Workbook {
         }
       }
     }
+    // Beside a table, a sheet of one column is a page of notes or a list of choices.
+    if (filled.values().stream().anyMatch(Sheet.Extent::isTable)) {
+      filled.values().removeIf(extent -> !extent.isTable());
+    }
     if (filled.size() != 1) {
       String problem =
           wanted != null
@@ -66,12 +70,10 @@ final class Workbook {
               .formatted(problem, names(filled.isEmpty() ? tabs : List.copyOf(filled.keySet()))));
     }
     Tab tab = filled.firstEntry().getKey();
-    List<Tab> hidden = tabs.stream().filter(other -> other.hidden() && wanted == null).toList();
+    List<Tab> others = tabs.stream().filter(other -> !other.equals(tab)).toList();
     String note =
         "The listings are the rows of the sheet %s%s."
-            .formatted(
-                Quote.of(tab.name()),
-                hidden.isEmpty() ? "" : ", not of the hidden " + names(hidden));
+            .formatted(Quote.of(tab.name()), others.isEmpty() ? "" : ", not of " + names(others));
     return new Sheet(tab.part(), note, filled.firstEntry().getValue(), lookups(links), shape);
   }
 

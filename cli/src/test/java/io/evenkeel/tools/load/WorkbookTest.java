@@ -43,7 +43,13 @@ class WorkbookTest {
     sheet(
         "Jobs",
         row(text("Title"), text("Zip"), text("Grade"), text("Posted"), text("Remote"), text("Pay"))
-            + row("<c t='s'><v>0</v></c>", styled(1, "1067"), styled(2, "5.0999999999999996"), styled(3, "45322"), "<c t='b'><v>1</v></c>", "<c><f>1+1</f><v>2</v></c>")
+            + row(
+                "<c t='s'><v>0</v></c>",
+                styled(1, "1067"),
+                styled(2, "5.0999999999999996"),
+                styled(3, "45322"),
+                "<c t='b'><v>1</v></c>",
+                "<c><f>1+1</f><v>2</v></c>")
             + row(text("Cook"), "<c r='C3'><v>5.9</v></c>", "<c r='F3' t='e'><v>#N/A</v></c>"));
     Sample csv =
         Sample.read(
@@ -107,7 +113,10 @@ class WorkbookTest {
     sheet(
         "Jobs",
         "<row r='2'><c r='A2' t='str'><v>Report of 2024</v></c></row>"
-            + "<row r='4'><c/>" + text("Title") + text("Pay") + "</row>"
+            + "<row r='4'><c/>"
+            + text("Title")
+            + text("Pay")
+            + "</row>"
             + row("<c s='0'/>", text("Cook"), number("12")));
 
     assertRefused(zip(), "--skip-lines 2");
@@ -117,8 +126,7 @@ class WorkbookTest {
   @Test
   void aCellThatIsMergedDownBelongsToEachRow() throws IOException {
     sheet("Jobs", HEADINGS + COOK + row(text("Vet")) + row(text("Nurse")), "B2:B3");
-    assertThat(read().rows())
-        .endsWith("3: {'title':'Vet','pay':12}", "4: {'title':'Nurse'}");
+    assertThat(read().rows()).endsWith("3: {'title':'Vet','pay':12}", "4: {'title':'Nurse'}");
 
     sheet("Jobs", HEADINGS + row("<c/>", text("Least")) + COOK, "A1:A2");
     assertRefused(zip(), "merged over lines 1 to 2");
@@ -127,6 +135,7 @@ class WorkbookTest {
   @Test
   void ofSeveralSheetsTheUserChooses() throws IOException {
     sheet("Empty", "");
+    sheet("Notes", row(text("Read me")) + row(text("Pay is by the hour")));
     sheet("Lists", HEADINGS + row(text("Hidden"), number("1")));
     tabs = tabs.replace("name='Lists'", "name='Lists' state='hidden'");
     sheet("Jobs", HEADINGS + COOK);
@@ -151,7 +160,8 @@ class WorkbookTest {
     sheet("Jobs", HEADINGS + COOK);
     byte[] whole = zip();
 
-    assertRefused(new String(whole, ISO_8859_1).replace("Cook", "Book").getBytes(ISO_8859_1), "damaged");
+    assertRefused(
+        new String(whole, ISO_8859_1).replace("Cook", "Book").getBytes(ISO_8859_1), "damaged");
     assertRefused(Arrays.copyOf(whole, whole.length / 2), "incomplete");
     sheet("Jobs", HEADINGS + row("<c t='s'><v>7</v></c>"));
     assertRefused(zip(), "damaged");
@@ -190,7 +200,8 @@ class WorkbookTest {
   }
 
   private static String link(String id, String kind, String target) {
-    return "<Relationship Id='%s' Type='urn:relationships/%s' Target='%s'/>".formatted(id, kind, target);
+    return "<Relationship Id='%s' Type='urn:relationships/%s' Target='%s'/>"
+        .formatted(id, kind, target);
   }
 
   private static String row(String... cells) {
@@ -210,7 +221,8 @@ class WorkbookTest {
   }
 
   private byte[] zip() throws IOException {
-    parts.put("_rels/.rels", "<all>" + link("main", "officeDocument", "xl/workbook.xml") + "</all>");
+    parts.put(
+        "_rels/.rels", "<all>" + link("main", "officeDocument", "xl/workbook.xml") + "</all>");
     parts.put("xl/_rels/workbook.xml.rels", "<all>" + links + "</all>");
     parts.put("xl/workbook.xml", "<workbook xmlns:r='urn:r'>" + tabs + "</workbook>");
     var bytes = new ByteArrayOutputStream();
@@ -230,7 +242,8 @@ class WorkbookTest {
 
   private Sample read(int skipLines, String sheet) throws IOException {
     var shape =
-        new Shape(null, null, skipLines, List.of(), false, null, null, List.of(), sheet, false, Map.of());
+        new Shape(
+            null, null, skipLines, List.of(), false, null, null, List.of(), sheet, false, Map.of());
     return Sample.read(folder, zip(), Sample.NO_CHOICES, shape);
   }
 

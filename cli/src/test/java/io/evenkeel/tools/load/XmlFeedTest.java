@@ -50,7 +50,8 @@ class XmlFeedTest {
   void anElementWithAnAttributeInOnlySomeListingsIsOneField() throws IOException {
     var sample = Sample.read(folder, jobs("<pay currency='EUR'>10</pay>", "<pay>12</pay>"));
 
-    assertThat(sample.rows()).containsExactly("1: {'pay':10,'pay_currency':'EUR'}", "1: {'pay':12}");
+    assertThat(sample.rows())
+        .containsExactly("1: {'pay':10,'pay_currency':'EUR'}", "1: {'pay':12}");
   }
 
   @Test
@@ -66,9 +67,9 @@ class XmlFeedTest {
 
   @Test
   void tagsInTextStayMarkup() throws IOException {
-    assertThat(rows(jobs("<about>R&amp;D <b>now</b><br/>1 &lt; 2</about>", "<about>R&amp;D</about>")))
-        .containsExactly(
-            "1: {'about':'R&amp;D <b>now</b><br>1 &lt; 2'}", "1: {'about':'R&D'}");
+    assertThat(
+            rows(jobs("<about>R&amp;D <b>now</b><br/>1 &lt; 2</about>", "<about>R&amp;D</about>")))
+        .containsExactly("1: {'about':'R&amp;D <b>now</b><br>1 &lt; 2'}", "1: {'about':'R&D'}");
   }
 
   @Test
@@ -86,7 +87,8 @@ class XmlFeedTest {
   void anAtomFeedGivesItsEntries() throws IOException {
     String start = "<feed xmlns='http://www.w3.org/2005/Atom'><link title='a'/><link title='b'/>";
 
-    assertThat(rows(start + "<entry><title type='text'>Cook</title><link href='x'/></entry></feed>"))
+    assertThat(
+            rows(start + "<entry><title type='text'>Cook</title><link href='x'/></entry></feed>"))
         .containsExactly("1: {'title':'Cook','title_type':'text','link':{'href':'x'}}");
     assertRefused(start + "</feed>", "no listings");
   }
@@ -115,7 +117,8 @@ class XmlFeedTest {
 
   @Test
   void groupsOfJobsHaveTwoReadings() throws IOException {
-    String firm = "<firm><name>A</name><job><title>x</title></job><job><title>y</title></job></firm>";
+    String firm =
+        "<firm><name>A</name><job><title>x</title></job><job><title>y</title></job></firm>";
     String feed = "<all>" + firm + firm + "</all>";
 
     assertRefused(feed, "the 2 of 'all.firm'", "the 4 of 'all.firm.job'", "--rows");
@@ -128,12 +131,15 @@ class XmlFeedTest {
   @Test
   void aSecondKindOfListingIsNotDropped() {
     assertRefused(
-        "<a><top><ref>1</ref></top><top><ref>2</ref></top><job><ref>3</ref></job></a>", "a.top", "a.job");
+        "<a><top><ref>1</ref></top><top><ref>2</ref></top><job><ref>3</ref></job></a>",
+        "a.top",
+        "a.job");
   }
 
   @Test
   void fieldsMayBeNamedByAnAttribute() throws IOException {
-    assertThat(rows("<t><row><field name='title'>Cook</field><field name='pay'>1</field></row></t>"))
+    assertThat(
+            rows("<t><row><field name='title'>Cook</field><field name='pay'>1</field></row></t>"))
         .containsExactly("1: {'title':'Cook','pay':1}");
   }
 
@@ -149,7 +155,9 @@ class XmlFeedTest {
   void theDeclaredEncodingIsUsedThroughGzip(String name) throws IOException {
     String feed = "<?xml version='1.0' encoding='%s'?>%s".formatted(name, CAFE);
 
-    assertThat(Sample.read(folder, gzip(feed.getBytes(name)), Sample.NO_CHOICES).rows())
+    assertThat(
+            Sample.read(folder, gzip(feed.getBytes(Charset.forName(name))), Sample.NO_CHOICES)
+                .rows())
         .containsExactly("1: {'title':'Café'}");
   }
 
@@ -167,7 +175,8 @@ class XmlFeedTest {
     Path other = Files.writeString(folder.resolve("other"), "<!ENTITY e 'private'>");
     String feed = jobs("<title>&e;</title>");
 
-    assertRefused("<!DOCTYPE jobs [<!ENTITY e SYSTEM '" + other.toUri() + "'>]>" + feed, "entities");
+    assertRefused(
+        "<!DOCTYPE jobs [<!ENTITY e SYSTEM '" + other.toUri() + "'>]>" + feed, "entities");
     assertRefused("<!DOCTYPE jobs [<!ENTITY a 'a'><!ENTITY e '&a;&a;'>]>" + feed, "entities");
     assertRefused("<!DOCTYPE jobs SYSTEM '" + other.toUri() + "'>" + feed, "Undeclared");
   }
@@ -205,7 +214,8 @@ class XmlFeedTest {
 
   private List<FileRow> read(byte[] feed, Charset encoding, String... paths) throws IOException {
     var shape =
-        new Shape(null, null, 0, List.of(), false, null, null, List.of(paths), null, false, Map.of());
+        new Shape(
+            null, null, 0, List.of(), false, null, null, List.of(paths), null, false, Map.of());
     var rows = new ArrayList<FileRow>();
     new ListingFile(Files.write(folder.resolve("feed"), feed), encoding, shape).read("", rows::add);
     return rows;
