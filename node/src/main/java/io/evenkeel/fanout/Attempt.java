@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.ColdStandby;
 import io.evenkeel.map.Group;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.PeerState;
@@ -203,12 +204,31 @@ final class Attempt {
           (unfit ? 4 : peers.detector.stateOf(address) == PeerState.SUSPECT ? 2 : 0)
               + (map.serves(server, group) ? 0 : 1);
       boolean better = rank < bestRank || (rank == bestRank && quickest.compare(server, best) < 0);
-      if (better && mayAsk(address, share) && !peers.detector.isLost(address)) {
+      if (better
+          && !isSpared(server, share, map)
+          && mayAsk(address, share)
+          && !peers.detector.isLost(address)) {
         best = server;
         bestRank = rank;
       }
     }
     return best;
+  }
+
+  /**
+   * A cold member would have to read its disk, so it is left alone while the warm one can answer.
+   */
+  private boolean isSpared(int server, Share share, ClusterMap map) {
+    Group group = map.group(share.group());
+    if (!ColdStandby.isCold(server, group, share.owner())) {
+      return false;
+    }
+    int warm = ColdStandby.warmMember(group, share.owner());
+    Address address = peers.address(warm);
+    return map.serves(warm, group)
+        && !peers.detector.isDown(address)
+        && !peers.detector.isLost(address)
+        && !gather.hasFailed(address, share);
   }
 
   /** Those out of sync come last, and are there because this node's map may be behind a rejoin. */

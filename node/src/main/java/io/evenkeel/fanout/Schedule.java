@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import com.carrotsearch.hppc.IntDoubleHashMap;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.ColdStandby;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -73,6 +74,8 @@ final class Schedule {
       Optional<Integer> best =
           map.serving(map.group(share.group())).stream()
               .filter(server -> server != share.owner() && fit.test(server))
+              .filter(
+                  server -> !ColdStandby.isCold(server, map.group(share.group()), share.owner()))
               .min(soonest(choice));
       best.ifPresent(server -> cover(server, choice));
       if (best.isEmpty() || finishOf(best.get()) >= by) {

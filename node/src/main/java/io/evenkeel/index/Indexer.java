@@ -191,6 +191,7 @@ final class Indexer implements AutoCloseable {
       }
       return NAP_NANOS;
     }
+    current.index().follow(parts.maps().current());
     indexChanges(current);
     publishIfChanged(current);
     long rest = reconcile(current);

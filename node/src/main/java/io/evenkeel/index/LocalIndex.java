@@ -12,7 +12,10 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Visibility;
 import io.evenkeel.index.shelf.ChangeRate;
 import io.evenkeel.index.shelf.FoldPolicy;
+import io.evenkeel.index.shelf.Residence;
 import io.evenkeel.index.shelf.Shelf;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.ColdStandby;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Parallel;
 import io.evenkeel.schema.AnalysedListing;
@@ -42,6 +45,9 @@ final class LocalIndex implements AutoCloseable {
   /** Each owner's listings are on one of them, so that a cover reads one base and one delta. */
   private static final int STANDBY_SHELVES = 4;
 
+  /** With {@link ColdStandby}, the last so many of them have the shares that it is cold for. */
+  private static final int COLD_SHELVES = ColdStandby.IS_ON ? STANDBY_SHELVES / 2 : 0;
+
   private static final int SERVED = 0;
 
   /** Memory should have room to fold the largest base, after the index has grown by this part. */
@@ -59,6 +65,12 @@ final class LocalIndex implements AutoCloseable {
   private long weighAtNanos;
   private boolean nearlyFull;
   private boolean changed = true;
+  private boolean searched;
+
+  /** Whether a load that nobody searches is under way, or the folds that follow it are. */
+  private boolean inLoad;
+
+  private ClusterMap map = ClusterMap.EMPTY;
 
   /** Opens the index's own folder within the server's. */
   LocalIndex(Path serversFolder, Edition edition, int self, Runnable wake, Clock clock)
@@ -146,7 +158,21 @@ final class LocalIndex implements AutoCloseable {
   /** The number of the shelf that a listing goes on. */
   int shelfOf(Listing listing) {
     int owner = listing.owner().server();
-    return owner == self ? SERVED : 1 + Math.floorMod(owner, STANDBY_SHELVES);
+    if (owner == self) {
+      return SERVED;
+    }
+    int warm = STANDBY_SHELVES - COLD_SHELVES;
+    int other = owner > self ? owner - 1 : owner;
+    boolean cold =
+        COLD_SHELVES > 0
+            && map.laidOut()
+            && ColdStandby.isCold(self, map.group(map.ranges().groupOf(listing.hash())), owner);
+    return 1 + (cold ? warm + Math.floorMod(other, COLD_SHELVES) : Math.floorMod(other, warm));
+  }
+
+  /** Gives the map by which {@link #shelfOf} goes. No listing may be on its way to a shelf. */
+  void follow(ClusterMap newer) {
+    map = newer;
   }
 
   /** Removes every form of a listing. */
@@ -171,7 +197,10 @@ final class LocalIndex implements AutoCloseable {
         listing.hash(),
         (segment, slot) -> {
           if (segment.seqNo(slot) == listing.seqNo()) {
-            boolean read = withValues && segment.stamp(slot) == Identity.stamp(listing);
+            boolean read =
+                withValues
+                    && segment.isResident()
+                    && segment.stamp(slot) == Identity.stamp(listing);
             taken.add(
                 new Taken(segment.firstSeqNo(slot), read ? SlotContents.of(segment, slot) : null));
           }
@@ -238,6 +267,7 @@ final class LocalIndex implements AutoCloseable {
 
   /** Says whether the server has been searched lately. If not, a bulk load is cheaper. */
   void setSearched(boolean lately) {
+    searched = lately;
     shelves().forEach(shelf -> shelf.setSearched(lately));
   }
 
@@ -246,18 +276,39 @@ final class LocalIndex implements AutoCloseable {
     for (Shelf shelf : shelves().toList()) {
       changed |= shelf.maintain(clock.nowNanos());
     }
+    // The standby that a load makes waits on disk, so that the large folds can have its memory.
+    inLoad =
+        shelves().anyMatch(Shelf::isLoading)
+            || (inLoad && !searched && shelves().anyMatch(Shelf::isFolding));
+    for (Shelf shelf : shelves) {
+      changed |= shelf.page(residenceOf(shelf), clock.nowNanos());
+    }
     if (clock.nowNanos() - weighAtNanos >= 0) {
       weighAtNanos = clock.nowNanos() + WEIGHING_NANOS;
       LongSummaryStatistics bases =
+          shelves().flatMap(LocalIndex::basesOn).mapToLong(Segment::bytes).summaryStatistics();
+      long toPageIn =
           shelves()
-              .flatMap(shelf -> shelf.segments().stream())
-              .map(LiveSegment::segment)
-              .filter(Base.class::isInstance)
+              .filter(shelf -> residenceOf(shelf) != Residence.ON_DISK)
+              .flatMap(LocalIndex::basesOn)
+              .filter(base -> !base.isResident())
               .mapToLong(Segment::bytes)
-              .summaryStatistics();
+              .sum();
       nearlyFull =
-          bases.getCount() > 0 && !Base.fits(bases.getMax() + bases.getSum() / GROWTH_ONE_IN);
+          bases.getCount() > 0
+              && !Base.fits(toPageIn + bases.getMax() + bases.getSum() / GROWTH_ONE_IN);
     }
+  }
+
+  private Residence residenceOf(Shelf shelf) {
+    if (shelves.indexOf(shelf) > STANDBY_SHELVES - COLD_SHELVES) {
+      return Residence.ON_DISK;
+    }
+    return inLoad && !shelf.equals(served) ? Residence.NEW_ON_DISK : Residence.IN_MEMORY;
+  }
+
+  private static Stream<Segment> basesOn(Shelf shelf) {
+    return shelf.segments().stream().map(LiveSegment::segment).filter(Base.class::isInstance);
   }
 
   /** Whether its segments have changed since this was last called. */

@@ -43,7 +43,7 @@ class BackgroundWorkIT {
       List.of(
           ("bank,http-,indexer,liveness,move-plans,network,parallel,reads,redefiner,render,replication,"
                   + "rocksdb:high,rocksdb:low,roll-call,search,statistics,store-0,store-1,store-failures,"
-                  + "views,vitals,word-analysis,word-counts,fold-urgent,join,leftovers,rehearsal")
+                  + "views,vitals,word-analysis,word-counts,fold-urgent,page-in,join,leftovers,rehearsal")
               .split(",", -1));
 
   /** Those of the JVM and of libraries, and timers that do next to nothing. */

@@ -11,7 +11,6 @@ import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TieLeaders;
 import io.evenkeel.index.segment.VectorField;
 import io.evenkeel.index.segment.Visibility;
-import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,11 +25,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A segment in a file, held in memory until its last holder releases it. Thread-safe. */
-public final class Base extends Segment {
+public sealed class Base extends Segment permits PagedOutBase {
   /** Changes whenever a file written before could be misread. Such a file is deleted. */
-  public static final int FORMAT = 15;
+  public static final int FORMAT = 16;
 
   private static final int SIGHTS_KEPT = 64;
 
@@ -39,6 +40,7 @@ public final class Base extends Segment {
   private final List<Visibility> roles;
   private final Cohorts cohorts;
   private final long idEntries;
+  private final long idsAt;
   private final long rows;
   private final TieLeaders tieLeaders;
   private final Map<String, TermField> terms = new HashMap<>();
@@ -52,7 +54,7 @@ public final class Base extends Segment {
   /** Those of the file, which the segments of its nested objects share. */
   private final AtomicInteger holders;
 
-  private Base(BaseFile file, Contents contents, AtomicInteger holders) {
+  Base(BaseFile file, Contents contents, AtomicInteger holders) {
     this.holders = holders;
     this.file = file;
     long start = file.address();
@@ -64,13 +66,8 @@ public final class Base extends Segment {
     roles.forEach(
         role -> newestGenerations.merge(role.range(), role.owner().generation(), Math::max));
     roles.forEach(role -> owners.add(role.owner().server()));
-    idEntries =
-        start
-            + contents.terms().stream()
-                .filter(f -> f.name().equals(LuceneLayout.ID))
-                .findAny()
-                .orElseThrow()
-                .entries();
+    idEntries = start + contents.ids().entries();
+    idsAt = contents.ids().texts().units();
     rows = start + contents.rows();
     tieLeaders = TieLeaders.of(this);
     // Plans have interned names too, so finding a field compares no text.
@@ -97,7 +94,19 @@ public final class Base extends Segment {
   }
 
   static Base of(BaseFile file) {
-    return new Base(file, Contents.CODEC.decode(file.table()), new AtomicInteger(1));
+    Contents contents = Contents.CODEC.decode(file.table());
+    return file.isWhole()
+        ? new Base(file, contents, new AtomicInteger(1))
+        : new PagedOutBase(file, contents);
+  }
+
+  /**
+   * The same slots in a {@link PagedOutBase}, which the caller then holds too. It is null if that
+   * would save no memory, or cannot be made for want of it.
+   */
+  public @Nullable Base pagedOut() throws IOException {
+    BaseFile tail = file.tailFrom(idsAt);
+    return tail == null ? null : of(tail);
   }
 
   /** Whether memory now has room to open bases of that many bytes. */
@@ -137,6 +146,12 @@ public final class Base extends Segment {
     return file.isIntact(cancellation);
   }
 
+  /** Deletes its file and lets go of it. Searches that still hold it read on. */
+  public void discard() {
+    IOUtils.deleteFilesIgnoringExceptions(path());
+    release();
+  }
+
   @Override
   public void retain() {
     if (holders.getAndIncrement() <= 0) {
@@ -147,8 +162,12 @@ public final class Base extends Segment {
   @Override
   public void release() {
     if (holders.decrementAndGet() == 0) {
-      file.close();
+      close();
     }
+  }
+
+  void close() {
+    file.close();
   }
 
   @Override

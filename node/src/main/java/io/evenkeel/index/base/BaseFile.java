@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Its memory is a <em>copy</em> that its fold made, or that was checked after it was read, so no
  * damage to the file can reach it. If its {@link CopyRoom} allows that, the file itself is mapped
- * at the same address while the copy has no room.
+ * at the same address while the copy has no room. The copy of a {@link PagedOutBase} has only the
+ * file's last blocks, its <em>tail</em>.
  */
 final class BaseFile {
   private static final int BYTES_AT_ONCE = 64 << 10;
@@ -37,8 +38,15 @@ final class BaseFile {
   private final int checksum;
   private volatile boolean copied;
 
-  /** Takes over the memory, which must be whole. */
-  BaseFile(Path path, MemorySegment memory, boolean copied, CopyRoom room) {
+  /** Where the tail starts, and its checksum. Both are 0 if the whole file is in memory. */
+  private final long tailAt;
+
+  private final int tailChecksum;
+
+  /** Takes over the memory, which must be whole from {@code tailAt} on. */
+  BaseFile(Path path, MemorySegment memory, long tailAt, boolean copied, CopyRoom room) {
+    this.tailAt = tailAt;
+    tailChecksum = tailAt == 0 ? 0 : checksumOf(memory.asSlice(tailAt), room, new Cancellation());
     this.path = path;
     this.memory = memory;
     this.copied = copied;
@@ -58,7 +66,7 @@ final class BaseFile {
       throw new NoMemoryException(footer.plainBytes());
     }
     MemorySegment memory = copy != null ? copy : Pages.ofFile(path, footer.plainBytes());
-    return new BaseFile(path, checked(path, memory, room, cancellation), copy != null, room);
+    return new BaseFile(path, checked(path, memory, room, cancellation), 0, copy != null, room);
   }
 
   /** Gives null if there is no room. */
@@ -84,6 +92,36 @@ final class BaseFile {
     }
   }
 
+  /**
+   * A new copy of its blocks from the one with that place on. It is null if that is the first, if
+   * there is no room, or if files are mapped, which lets Linux do the paging.
+   */
+  @Nullable BaseFile tailFrom(long place) throws IOException {
+    long from = place & -Packing.BLOCK_BYTES;
+    if (from == 0 || room.maps()) {
+      return null;
+    }
+    try (var copy = new GrowingCopy(room, 0)) {
+      copy.skip(from);
+      for (long at = from; at < bytes(); at += Packing.BLOCK_BYTES) {
+        long length = Math.min(Packing.BLOCK_BYTES, bytes() - at);
+        if (!copy.add(memory.asSlice(at, length).asByteBuffer())) {
+          return null;
+        }
+      }
+      return new BaseFile(path, copy.take(), from, true, room);
+    }
+  }
+
+  boolean isWhole() {
+    return tailAt == 0;
+  }
+
+  /** That of the whole file. */
+  int checksum() {
+    return checksum;
+  }
+
   boolean isCopied() {
     return copied;
   }
@@ -107,24 +145,45 @@ final class BaseFile {
   }
 
   boolean isIntact(Cancellation cancellation) {
-    return isIntact(memory, room, cancellation);
+    return isWhole()
+        ? isIntact(memory, room, cancellation)
+        : checksumOf(memory.asSlice(tailAt), room, cancellation) == tailChecksum;
+  }
+
+  /** Reads the file through, and keeps none of it. */
+  boolean isIntactOnDisk(Cancellation cancellation) {
+    try {
+      return Packing.read(
+          path,
+          Footer.read(path),
+          _ -> {
+            cancellation.check();
+            return true;
+          });
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static boolean isIntact(MemorySegment memory, CopyRoom room, Cancellation cancellation) {
-    long checked = memory.byteSize() - Integer.BYTES;
     try {
-      var checksum = new CRC32C();
-      // Copied first, because a disk that fails under a copy throws, and under a checksum kills.
-      ByteBuffer safe = room.maps() ? ByteBuffer.allocate(BYTES_AT_ONCE) : null;
-      for (long at = 0; at < checked; at += BYTES_AT_ONCE) {
-        ByteBuffer part = memory.asSlice(at, Math.min(BYTES_AT_ONCE, checked - at)).asByteBuffer();
-        checksum.update(safe == null ? part : safe.clear().put(part).flip());
-        cancellation.check();
-      }
-      return (int) checksum.getValue() == checksumIn(memory);
+      return checksumOf(memory.asSlice(0, memory.byteSize() - Integer.BYTES), room, cancellation)
+          == checksumIn(memory);
     } catch (InternalError unreadable) {
       return false;
     }
+  }
+
+  private static int checksumOf(MemorySegment memory, CopyRoom room, Cancellation cancellation) {
+    var checksum = new CRC32C();
+    // Copied first, because a disk that fails under a copy throws, and under a checksum kills.
+    ByteBuffer safe = room.maps() ? ByteBuffer.allocate(BYTES_AT_ONCE) : null;
+    for (long at = 0, end = memory.byteSize(); at < end; at += BYTES_AT_ONCE) {
+      ByteBuffer part = memory.asSlice(at, Math.min(BYTES_AT_ONCE, end - at)).asByteBuffer();
+      checksum.update(safe == null ? part : safe.clear().put(part).flip());
+      cancellation.check();
+    }
+    return (int) checksum.getValue();
   }
 
   private static int checksumIn(MemorySegment memory) {

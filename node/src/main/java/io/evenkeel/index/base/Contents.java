@@ -4,6 +4,7 @@ import io.evenkeel.index.segment.Boxes;
 import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.Visibility;
+import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.wire.Codec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,15 @@ record Contents(
     List<BaseVectorField.Sections> vectors,
     List<Nested> nested) {
   static final Codec<Contents> CODEC = Codec.of(Contents.class);
+
+  Terms ids() {
+    return terms.stream().filter(f -> f.name().equals(LuceneLayout.ID)).findAny().orElseThrow();
+  }
+
+  /** Only the sections that end the file. */
+  Contents idsAndRows() {
+    return new Contents(size, roles, rows, List.of(ids()), List.of(), List.of(), List.of());
+  }
 
   /**
    * A text or keyword field.
@@ -76,6 +86,7 @@ record Contents(
    * @param starts an int for each slot and one more: the index of its first value. Without them, a
    *     slot has one value at most, its index is the slot, and {@code present} is a bitmap
    * @param holders the {@link SparseSlots} that alone have starts, if the field is sparse
+   * @param count how many longs {@code values} has
    * @param full whether every slot has exactly one value
    */
   record Numbers(
@@ -84,6 +95,7 @@ record Contents(
       long holders,
       long present,
       long values,
+      int count,
       boolean full,
       boolean points,
       @Nullable Binning bins,

@@ -36,6 +36,11 @@ final class FileWriter implements AutoCloseable {
   private long flushed;
   private int buffered;
 
+  /** Whether blocks go only to the file. */
+  private boolean skipping;
+
+  private long skipped;
+
   /** {@code level} is one of those of {@link Packing}. */
   FileWriter(Path path, CopyRoom room, int level, Cancellation cancellation) throws IOException {
     this.path = path;
@@ -49,6 +54,16 @@ final class FileWriter implements AutoCloseable {
       throw e;
     }
     packing = room.maps() ? null : new Packing.Writer(channel, level, arena);
+  }
+
+  /** Keeps nothing in memory until {@link #keepRest}. Call it before the first section. */
+  void keepOnlyTail() {
+    skipping = true;
+  }
+
+  /** The sections from here on are in memory once the file is finished. */
+  void keepRest() {
+    skipping = false;
   }
 
   /** A name beside this file's, for one temporary file at a time. */
@@ -96,7 +111,7 @@ final class FileWriter implements AutoCloseable {
     }
     packing.finish();
     channel.close();
-    return new BaseFile(path, copy.take(), true, room);
+    return new BaseFile(path, copy.take(), skipped, true, room);
   }
 
   private void flush() throws IOException {
@@ -104,6 +119,10 @@ final class FileWriter implements AutoCloseable {
     checksum.update(bytes);
     if (copy == null || packing == null) {
       Packing.write(channel, bytes);
+    } else if (skipping) {
+      copy.skip(buffered);
+      skipped += buffered;
+      packing.add(bytes);
     } else if (copy.add(bytes)) {
       packing.add(bytes);
     } else {

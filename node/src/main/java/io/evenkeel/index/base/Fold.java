@@ -31,6 +31,23 @@ public record Fold(Base base, Seating seating) {
   public static Fold write(
       List<LiveSegment> sources, Layout layout, Path path, Cancellation cancellation)
       throws IOException {
+    return write(sources, layout, /* pagedOut= */ false, path, cancellation);
+  }
+
+  /** The same, but the new base may be a {@link PagedOutBase}, which is never whole in memory. */
+  public static Fold write(
+      List<LiveSegment> sources,
+      Layout layout,
+      boolean pagedOut,
+      Path path,
+      Cancellation cancellation)
+      throws IOException {
+    for (LiveSegment source : sources) {
+      if (source.segment() instanceof PagedOutBase base) {
+        base.pageIn();
+        cancellation.check();
+      }
+    }
     // A fold follows the places in a file unchecked, so damage could stop the process.
     check(sources, cancellation);
     var seating = new Seating(sources, layout, cancellation);
@@ -39,6 +56,9 @@ public record Fold(Base base, Seating seating) {
             ? Packing.QUICK
             : Packing.THOROUGH;
     try (var out = new FileWriter(path, CopyRoom.ofProcess, level, cancellation)) {
+      if (pagedOut) {
+        out.keepOnlyTail();
+      }
       byte[] table = Contents.CODEC.encode(write(seating, false, out, cancellation));
       // Damage must not pass into a new file, whose checksum would then vouch for it.
       check(sources, cancellation);
@@ -75,18 +95,24 @@ public record Fold(Base base, Seating seating) {
     for (String name : vectorNames) {
       BaseVectorField.write(seating, name, out, sparing).ifPresent(vectors::add);
     }
-    int[] idPlaces = {};
     List<Contents.Terms> terms = new ArrayList<>();
+    termNames.remove(LuceneLayout.ID);
     for (String name : termNames) {
-      var writer = new TermsWriter(seating, name, sparing, cancellation);
-      writer.write(out).ifPresent(terms::add);
-      idPlaces = name.equals(LuceneLayout.ID) ? writer.placesOfSoleKeywords() : idPlaces;
+      new TermsWriter(seating, name, sparing, cancellation).write(out).ifPresent(terms::add);
     }
-    Map<Visibility, Integer> roles = new LinkedHashMap<>();
-    long rowsAt = Rows.write(seating, ofObjects, idPlaces, roles, out, cancellation);
     List<Contents.Nested> nested =
         ChildrenWriter.write(
             seating, names(seating, segment -> segment.children().keySet()), out, cancellation);
+
+    // The ids and rows come last, since a base that is paged out keeps them.
+    if (!ofObjects) {
+      out.keepRest();
+    }
+    var ids = new TermsWriter(seating, LuceneLayout.ID, sparing, cancellation);
+    ids.write(out).ifPresent(terms::add);
+    Map<Visibility, Integer> roles = new LinkedHashMap<>();
+    long rowsAt =
+        Rows.write(seating, ofObjects, ids.placesOfSoleKeywords(), roles, out, cancellation);
     return new Contents(
         seating.size(), List.copyOf(roles.keySet()), rowsAt, terms, numbers, vectors, nested);
   }

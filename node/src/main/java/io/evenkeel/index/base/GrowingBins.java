@@ -55,7 +55,7 @@ public final class GrowingBins {
     var now = new Cuts(cuts.lows().clone(), cuts.highs().clone(), cuts.totals().clone());
     var bins = new Contents.Binning(now, atLeast, now, binBySlot, 0);
     boolean full = now.below(now.size()) == slots;
-    var contents = new Contents.Numbers("", 0, 0, atLeast, values, full, false, bins, null);
+    var contents = new Contents.Numbers("", 0, 0, atLeast, values, 0, full, false, bins, null);
     return new BaseNumbers(contents, region.start(), capacity);
   }
 

@@ -43,6 +43,11 @@ final class GrowingCopy implements AutoCloseable {
     return true;
   }
 
+  /** Leaves whole blocks without memory, so that they must never be read. */
+  void skip(long length) {
+    bytes += length;
+  }
+
   /** Hands its memory to the caller, who must {@linkplain Pages#free free} it. */
   MemorySegment take() {
     MemorySegment whole = Pages.trim(spare, bytes);

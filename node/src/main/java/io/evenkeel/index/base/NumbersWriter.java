@@ -53,6 +53,7 @@ final class NumbersWriter {
               few.write(out),
               0,
               out.section(MemorySegment.ofArray(values.toArray())),
+              values.size(),
               false,
               points,
               null,
@@ -79,6 +80,7 @@ final class NumbersWriter {
             0,
             several ? 0 : out.section(MemorySegment.ofArray(present)),
             out.section(MemorySegment.ofArray(indexed)),
+            indexed.length,
             !several && values.size() == slots,
             points,
             points || several

@@ -92,6 +92,35 @@ public abstract class Segment {
   /** About how much memory it takes. */
   public abstract long bytes();
 
+  /** Whether its fields can be read without a wait for the disk. */
+  public boolean isResident() {
+    return true;
+  }
+
+  /** A fold holds one field's distinct terms, or all its numbers, on the heap. */
+  public long heapToFold() {
+    long most = 0;
+    for (TermField field : termFields().values()) {
+      most = Math.max(most, heapToFoldTerms(field.size(), field.termBytes()));
+    }
+    for (NumberField field : numberFields().values()) {
+      most = Math.max(most, heapToFoldValues(field.end(size() - 1)));
+    }
+    for (List<Children> parts : children().values()) {
+      most = Math.max(most, parts.stream().mapToLong(part -> part.segment().heapToFold()).sum());
+    }
+    return most;
+  }
+
+  /** Their spellings are there twice while the array of those grows. */
+  protected static long heapToFoldTerms(int terms, long spelledBytes) {
+    return 56L * terms + 2 * spelledBytes;
+  }
+
+  protected static long heapToFoldValues(int values) {
+    return 32L * values;
+  }
+
   /** Keeps it readable until the matching {@link #release}. The caller must already hold it. */
   public void retain() {}
 
@@ -126,7 +155,7 @@ public abstract class Segment {
   }
 
   /** The ids of a segment that is not empty. */
-  public final TermField ids() {
+  public TermField ids() {
     return Objects.requireNonNull(terms(LuceneLayout.ID));
   }
 }

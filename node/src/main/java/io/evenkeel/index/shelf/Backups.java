@@ -31,7 +31,7 @@ final class Backups {
       if (rest.getFirst().liveCount() > 0
           && folder.hasRoomToFold(rest)
           && BaseFolder.hasMemoryToFold(rest)) {
-        running = new FoldJob(rest, folder, false, whenDone);
+        running = new FoldJob(rest, folder, /* urgent= */ false, /* pagedOut= */ true, whenDone);
         startedSlots = delta.segment().size();
       }
     }

@@ -100,10 +100,4 @@ final class BaseFolder {
     return path.resolve(
         new UUID(Platform.random().nextLong(), Platform.random().nextLong()) + ".base");
   }
-
-  /** Deletes a base's file and lets go of it. Searches that still hold it read on. */
-  static void discard(Base base) {
-    IOUtils.deleteFilesIgnoringExceptions(base.path());
-    base.release();
-  }
 }

@@ -70,8 +70,14 @@ final class FoldJob {
    * Starts at once. The caller must hold the sources until it is done.
    *
    * @param urgent whether writes may come to wait for it, so that it must not give way
+   * @param pagedOut whether the new base is to stay on disk
    */
-  FoldJob(List<LiveSegment> sources, BaseFolder folder, boolean urgent, Runnable whenDone) {
+  FoldJob(
+      List<LiveSegment> sources,
+      BaseFolder folder,
+      boolean urgent,
+      boolean pagedOut,
+      Runnable whenDone) {
     Path file = folder.newFile();
     this.urgent = urgent;
     this.sources = List.copyOf(sources);
@@ -79,7 +85,7 @@ final class FoldJob {
         .execute(
             () -> {
               try {
-                result.complete(write(file, folder.layout()));
+                result.complete(write(file, folder.layout(), pagedOut));
               } catch (IOException | InterruptedException | RuntimeException | Error e) {
                 result.completeExceptionally(lackedRoom(e, folder) ? new NoRoomException(e) : e);
               }
@@ -100,7 +106,8 @@ final class FoldJob {
                 live -> live.segment() instanceof Base base && !base.isIntact(new Cancellation()));
   }
 
-  private Fold write(Path file, Layout layout) throws IOException, InterruptedException {
+  private Fold write(Path file, Layout layout, boolean pagedOut)
+      throws IOException, InterruptedException {
     long needed = sources.stream().mapToLong(FoldPolicy::heapToFold).sum();
     int bytes = (int) Math.clamp(needed, LEAST_HEAP_BYTES, FoldPolicy.MOST_HEAP_BYTES);
     int large =
@@ -110,7 +117,7 @@ final class FoldJob {
       acquire(HEAP_BYTES, bytes);
       HeapShare.FOLDS.add(bytes);
       try {
-        return Fold.write(sources, layout, file, cancellation);
+        return Fold.write(sources, layout, pagedOut, file, cancellation);
       } finally {
         HeapShare.FOLDS.add(-bytes);
         HEAP_BYTES.release(bytes);
@@ -169,7 +176,7 @@ final class FoldJob {
     cancellation.cancel();
     Fold fold = result.exceptionally(_ -> null).join();
     if (fold != null) {
-      BaseFolder.discard(fold.base());
+      fold.base().discard();
     }
   }
 }

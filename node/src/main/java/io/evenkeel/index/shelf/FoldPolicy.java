@@ -1,11 +1,8 @@
 package io.evenkeel.index.shelf;
 
 import io.evenkeel.index.base.Layout;
-import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.LiveSegment;
-import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
-import io.evenkeel.index.segment.TermField;
 import io.evenkeel.runtime.HeapShare;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,14 +51,9 @@ public record FoldPolicy(int deltaListings, double calmRatio, Layout layout) {
   /** A delta has room for so many listings of the usual length, and then some. */
   private static final int MOST_ABSORBED = 9_000;
 
-  /** A fold holds one field's distinct terms, or all its numbers, on the heap. */
+  /** The most {@link Segment#heapToFold} of one fold. */
   static final long MOST_HEAP_BYTES =
       Math.max(HeapShare.FOLDS.mostBytes(), FoldJob.LEAST_HEAP_BYTES);
-
-  private static final int HEAP_BYTES_PER_VALUE = 32;
-
-  /** This is besides its spelling, which is there twice while the array of those grows. */
-  private static final int HEAP_BYTES_PER_TERM = 56;
 
   /** This keeps the places within a section to an int. */
   private static final long MOST_BYTES = 1L << 30;
@@ -180,20 +172,6 @@ public record FoldPolicy(int deltaListings, double calmRatio, Layout layout) {
 
   /** Segments share most of their terms, so for several this is far more than it comes to. */
   static long heapToFold(LiveSegment live) {
-    return heapToFold(live.segment());
-  }
-
-  static long heapToFold(Segment segment) {
-    long most = 0;
-    for (TermField field : segment.termFields().values()) {
-      most = Math.max(most, (long) HEAP_BYTES_PER_TERM * field.size() + 2 * field.termBytes());
-    }
-    for (NumberField field : segment.numberFields().values()) {
-      most = Math.max(most, (long) HEAP_BYTES_PER_VALUE * field.end(segment.size() - 1));
-    }
-    for (List<Children> parts : segment.children().values()) {
-      most = Math.max(most, parts.stream().mapToLong(part -> heapToFold(part.segment())).sum());
-    }
-    return most;
+    return live.segment().heapToFold();
   }
 }

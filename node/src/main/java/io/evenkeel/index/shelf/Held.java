@@ -43,6 +43,13 @@ final class Held {
     live = live.grownTo(later);
   }
 
+  /** Goes on to another form of a base, which it takes over, and lets go of this one. */
+  void exchange(Base same) {
+    Segment old = segment();
+    grow(same);
+    old.release();
+  }
+
   /**
    * Kills the slots of an id, whose hash is given, and passes on and counts those that were live.
    */
@@ -88,7 +95,7 @@ final class Held {
   /** Deletes its files too. Searches that still hold it read on. */
   void discard() {
     if (segment() instanceof Base base) {
-      BaseFolder.discard(base);
+      base.discard();
     } else {
       close();
       backups.delete();

@@ -66,6 +66,7 @@ public final class Shelf implements AutoCloseable {
   private final BaseFolder folder;
   private final FoldPolicy policy;
   private final Runnable wake;
+  private final Pager pager;
 
   /** The bases and the sealed deltas. */
   private final List<Held> sealed = new ArrayList<>();
@@ -125,6 +126,7 @@ public final class Shelf implements AutoCloseable {
     room = shared.new Part();
     this.policy = policy;
     this.wake = wake;
+    pager = new Pager(wake, nowNanos);
     folder = new BaseFolder(path, policy.layout());
     folder.openAll().forEach(base -> sealed.add(new Held(LiveSegment.of(base))));
     sortSealed();
@@ -184,7 +186,7 @@ public final class Shelf implements AutoCloseable {
   /** Replaces the empty delta with one that is laid out as the largest base is. */
   private void remodel() {
     for (Held held : sealed) {
-      if (held.segment() instanceof Base largest) {
+      if (held.segment() instanceof Base largest && largest.isResident()) {
         var modelled = new Delta(largest);
         open.close();
         begin(modelled);
@@ -277,7 +279,14 @@ public final class Shelf implements AutoCloseable {
     return startFolds() || !done.isEmpty();
   }
 
-  private boolean isLoading() {
+  /** Says where its bases are to be, and sees to that. Returns whether segments changed. */
+  public boolean page(Residence residence, long nowNanos) throws IOException {
+    pager.set(residence);
+    return pager.maintain(sealed, idle(), nowNanos);
+  }
+
+  /** Whether listings pour in and nobody searches. */
+  public boolean isLoading() {
     return !searched && rate.perSecond() >= LOADING_RATE;
   }
 
@@ -287,7 +296,8 @@ public final class Shelf implements AutoCloseable {
     if (absorbingFailed
         || !folds.isEmpty()
         || !sealedDeltas().isEmpty()
-        || !policy.absorbsSmallest(open().live(), bases, rate.pace())) {
+        || !policy.absorbsSmallest(open().live(), bases, rate.pace())
+        || !sealed.getLast().segment().isResident()) {
       return false;
     }
     Held small = sealed.getLast();
@@ -347,12 +357,16 @@ public final class Shelf implements AutoCloseable {
     return sealed.stream().filter(live -> !(live.segment() instanceof Base)).toList();
   }
 
+  /** The sealed segments that no fold reads. */
+  private List<Held> idle() {
+    return sealed.stream()
+        .filter(live -> folds.stream().noneMatch(fold -> fold.reads(live.segment())))
+        .toList();
+  }
+
   /** Returns whether it dropped a segment that had no live slot. */
   private boolean startFolds() {
-    List<Held> idle =
-        sealed.stream()
-            .filter(live -> folds.stream().noneMatch(fold -> fold.reads(live.segment())))
-            .toList();
+    List<Held> idle = idle();
     List<LiveSegment> deltas = new ArrayList<>();
     List<LiveSegment> bases = new ArrayList<>();
     for (Held held : idle) {
@@ -397,7 +411,7 @@ public final class Shelf implements AutoCloseable {
       lacksMemory = true;
       return false;
     } else if (starts) {
-      folds.add(new FoldJob(sources, folder, urgent, wake));
+      folds.add(new FoldJob(sources, folder, urgent, pager.pagesOutNewBases(), wake));
     }
     return starts;
   }
@@ -437,14 +451,20 @@ public final class Shelf implements AutoCloseable {
     live.discard();
   }
 
-  /** Whether a fold waits for memory. */
+  /** Whether a fold, or a base that is to be paged in, waits for memory. */
   public boolean lacksMemory() {
-    return lacksMemory;
+    return lacksMemory || pager.lacksMemory();
   }
 
-  /** Whether no fold is running. */
+  public boolean isFolding() {
+    return !folds.isEmpty();
+  }
+
+  /** Whether nothing runs in the background. */
   public boolean isSettled() {
-    return folds.isEmpty() && deltas().noneMatch(held -> held.backups.isRunning());
+    return folds.isEmpty()
+        && !pager.isReading()
+        && deltas().noneMatch(held -> held.backups.isRunning());
   }
 
   /** Leaves the files. What is only in a delta is indexed again after the next start. */
@@ -452,6 +472,7 @@ public final class Shelf implements AutoCloseable {
   public void close() {
     folds.forEach(FoldJob::abandon);
     folds.clear();
+    pager.close();
     sealed.forEach(Held::close);
     open.close();
     sealed.clear();

@@ -101,8 +101,12 @@ final class PostingsFinder implements WordFinder {
       if (picked == null) {
         return;
       }
-      Slots having =
-          keys.contains(SteeredWords.EVERY_LISTING) ? live.slots() : having(segment, schema, keys);
+      boolean all = keys.contains(SteeredWords.EVERY_LISTING);
+      if (!all && !segment.isResident()) {
+        complete = false;
+        return;
+      }
+      Slots having = all ? live.slots() : having(segment, schema, keys);
       for (int slot = 0; slot < segment.size(); slot++) {
         if (having.has(slot) != 0 && live.isLive(slot) && picked.test(slot)) {
           BytesRef id = segment.id(slot, buffer);

@@ -35,6 +35,11 @@ public final class BaseMemory {
     }
   }
 
+  /** Waits until the bases that have been released are closed. */
+  public static void awaitClosed() {
+    CompletableFuture.runAsync(() -> {}, BaseFile.CLOSER).join();
+  }
+
   /** Gives a base's file its plain form. */
   public static void unpack(Path file) {
     try {

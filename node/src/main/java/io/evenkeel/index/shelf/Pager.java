@@ -1,0 +1,144 @@
+package io.evenkeel.index.shelf;
+
+import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.Cancellation;
+import io.evenkeel.index.base.NoMemoryException;
+import io.evenkeel.index.base.PagedOutBase;
+import io.evenkeel.runtime.Platform;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** Brings a shelf's bases to its {@link Residence}. Confined to the shelf's thread. */
+final class Pager {
+  /** A search may come to wait for one of these threads, so they do not give way. */
+  private static final Executor READERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("page-in").daemon().factory());
+
+  /** A base that no search has wanted for one to two times this long is paged out again. */
+  private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private static final long RETRY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Runnable wake;
+  private Residence residence = Residence.IN_MEMORY;
+  private CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
+  private volatile boolean lacksMemory;
+  private long retryAtNanos;
+  private long sweepAtNanos;
+
+  Pager(Runnable wake, long nowNanos) {
+    this.wake = wake;
+    retryAtNanos = nowNanos;
+    sweepAtNanos = nowNanos;
+  }
+
+  void set(Residence next) {
+    residence = next;
+  }
+
+  boolean pagesOutNewBases() {
+    return residence != Residence.IN_MEMORY;
+  }
+
+  /**
+   * Returns whether it has exchanged some segment.
+   *
+   * @param all the shelf's sealed segments
+   * @param idle those that no fold reads
+   */
+  boolean maintain(List<Held> all, List<Held> idle, long nowNanos) throws IOException {
+    List<PagedOutBase> out =
+        all.stream()
+            .map(Held::segment)
+            .filter(PagedOutBase.class::isInstance)
+            .map(PagedOutBase.class::cast)
+            .filter(base -> !base.isResident())
+            .toList();
+    for (PagedOutBase base : out) {
+      if (base.isDamaged()) {
+        throw new IOException(base.path() + " is damaged");
+      }
+    }
+    if (residence != Residence.IN_MEMORY || out.isEmpty()) {
+      lacksMemory = false;
+    } else if (reading.isDone() && (!lacksMemory || nowNanos - retryAtNanos >= 0)) {
+      retryAtNanos = nowNanos + RETRY_NANOS;
+      startPagingIn(out.getFirst());
+    }
+    return residence == Residence.ON_DISK ? pageOut(idle, nowNanos) : keepPagedIn(idle);
+  }
+
+  private void startPagingIn(PagedOutBase base) {
+    var done = new CompletableFuture<Void>();
+    reading = done;
+    base.retain();
+    Platform.threads(READERS)
+        .execute(
+            () -> {
+              try {
+                base.pageIn();
+                lacksMemory = false;
+              } catch (IOException e) {
+                lacksMemory = e instanceof NoMemoryException; // The base itself notes damage.
+              } finally {
+                base.release();
+                done.complete(null);
+                wake.run();
+              }
+            });
+  }
+
+  private static boolean keepPagedIn(List<Held> idle) throws IOException {
+    boolean any = false;
+    for (Held held : idle) {
+      if (held.segment() instanceof PagedOutBase base && base.isResident()) {
+        Base whole = base.pageIn();
+        whole.retain();
+        held.exchange(whole);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  private boolean pageOut(List<Held> idle, long nowNanos) throws IOException {
+    if (nowNanos - sweepAtNanos < 0) {
+      return false;
+    }
+    sweepAtNanos = nowNanos + IDLE_NANOS;
+    boolean any = false;
+    for (Held held : idle) {
+      if (held.segment() instanceof Base base
+          && !(base instanceof PagedOutBase out && out.takeWanted())
+          && base.isResident()
+          && base.pagedOut() instanceof PagedOutBase smaller) {
+        // Damage must not pass into the copy, whose checksum would then vouch for it.
+        if (!base.isIntact(new Cancellation())) {
+          smaller.release();
+          throw new IOException(base.path() + " is damaged");
+        }
+        held.exchange(smaller);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** Whether a base that should be in memory does not fit. */
+  boolean lacksMemory() {
+    return lacksMemory;
+  }
+
+  boolean isReading() {
+    return !reading.isDone();
+  }
+
+  /** Waits until it reads the shelf's files no more. */
+  void close() {
+    reading.join();
+  }
+}

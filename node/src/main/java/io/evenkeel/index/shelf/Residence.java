@@ -1,0 +1,13 @@
+package io.evenkeel.index.shelf;
+
+/** Where a shelf keeps its bases. Whatever it is, a search or a fold pages in what it reads. */
+public enum Residence {
+  /** Those that are paged out are paged in, one after another. */
+  IN_MEMORY,
+
+  /** New bases are written only to disk, and the others stay where they are. */
+  NEW_ON_DISK,
+
+  /** All are paged out, but for those that searches have lately read. */
+  ON_DISK
+}
