@@ -50,6 +50,10 @@ Making all writes wait in case a deletion is on its way only moves the line, and
 
 We chose to serve the first run for 0.5 s and the second from then on. Refusing always would fail healthy clusters daily, to protect a client whose timeout is under 0.5 s. It is an assumption in the guarantees.
 
+**A review that tried to refute this** found that it holds only if the first request must get the 200. The two runs part after a refusal, since only a client that still waits sends its request again.
+So a system could refuse every deletion that a write has passed, and let the seal stand for a second more. The second request would find no later write, and succeed. That needs no assumption.
+But every deletion or `remove_index` under a feed would then fail once, and a program that does not retry would break. With a 503, the official clients would retry, and `curl` would not. So this is a choice, and the review agrees with it. The scheme was not built or timed.
+
 ## A deletion in doubt
 
 Take two runs. In both, every leader has confirmed a seal, the router has sent the deletion, and then the servers and another router hear no more from it or from the coordinators.
@@ -60,6 +64,9 @@ Take two runs. In both, every leader has confirmed a seal, the router has sent t
 The servers see the same, so they must wait in both. This is the blocking of any atomic commit, and moving the decision to the groups would only move the wait to a group's failure.
 
 A router that has not yet sent its deletion could release the leaders itself. That was not built: the seal stands for milliseconds either side of that moment, and a second way to lift it would cover only the first part, and only if that router survives.
+
+**The review** found no way round this one. To acknowledge a write "into whichever index survives" fails, since the reply names a version, and a successor may refuse the listing or not exist.
+Groups that decided among themselves could abort some more deletions while the coordinators are down. But one that all had confirmed would stand, and its writes would wait as they do now, since only the coordinators can create the index again.
 
 ## Tests
 

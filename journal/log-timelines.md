@@ -87,6 +87,8 @@ If B was a drill, its writes are wrong there. If B was the standby site, they ar
 | Let B ship only once an operator says that it is the cluster | B cannot tell that it is not A restarted, if the disks were copied block by block. So every restart would stop the log. |
 | Refuse all given-up moments unless the request asks for them | This is the one sound way, since it asks what was meant. It breaks the manual's recovery for every program that follows it, and the person who restores need not know that a drill ran. Giving B its own repository says the same thing, when it is known. |
 
+A review that tried to refute this agreed with it. Even who wrote to B tells nothing, since a drill can replay real traffic, and a standby can be idle. The argument does rest on the manual's promise of a standby's moments: without that, the last row is a fix.
+
 An original that is cut off from the repository for over 90 s is, to a third cluster, one that is down.
 
 ## Cost

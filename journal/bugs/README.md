@@ -534,6 +534,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Writes that outran the indexes made searches partial](deletes-make-searches-partial.md) | Fixed |
 | [A deleted index's log was never closed](deletion-races-the-last-round.md) | Fixed |
 | [A drain beside a dead machine was accepted, and never ended](drain-beside-a-dead-machine-never-ends.md) | Fixed |
+| [An earlier reindex stopped a later one](earlier-reindex-stops-a-later-one.md) | Fixed |
 | [A change to an index during a failover gave writes a 500](elasticdump-restore-drops-listings.md) | Fixed |
 | [An empty readonly folder fails the status of all snapshots](empty-readonly-folder-fails-status.md) | Fixed |
 | [An export through an alias failed when the alias moved](export-leaves-its-index.md) | Fixed |

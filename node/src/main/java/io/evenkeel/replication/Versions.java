@@ -93,6 +93,18 @@ public final class Versions {
             > Timing.VAGUEST + Timing.drift(Math.abs(stamps.loggedAt() - start.askedAt()));
   }
 
+  /**
+   * Whether all the requests that left an id's stamps surely came before that one. Between routers,
+   * that takes one epoch, since a change of leader may cost the group's clock some time.
+   */
+  public static boolean isAskedBefore(Stamps start, Stamps stamps) {
+    if (start.router() != 0 && stamps.router() == start.router()) {
+      return stamps.routerNanos() - start.routerNanos() < 0;
+    }
+    long drift = Timing.drift(Math.abs(stamps.loggedAt() - stamps.askedAt()));
+    return stamps.epoch() == start.epoch() && stamps.askedAt() + drift < start.askedAt();
+  }
+
   /** Whether the listing's id was surely new after that request came. */
   public static boolean isAddedSince(Stamps start, Listing listing) {
     return listing.version() == 1

@@ -63,7 +63,11 @@ record ArrivalOrder(Dates dates, LaterDeletes deletes) {
     }
     Stamps start = request.start();
     if (start != null) {
-      return Versions.isTouchedSince(start, footprint.stamps()) ? Verdict.LATE : Verdict.IN_TIME;
+      // An earlier task may still be writing.
+      Stamps stamps = footprint.stamps();
+      return Versions.isTouchedSince(start, stamps) && !Versions.isAskedBefore(start, stamps)
+          ? Verdict.LATE
+          : Verdict.IN_TIME;
     }
     Verdict verdict = Verdict.IN_TIME;
     for (Step step : footprint.steps()) {

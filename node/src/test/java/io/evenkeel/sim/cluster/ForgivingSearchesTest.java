@@ -49,6 +49,9 @@ class ForgivingSearchesTest {
               .contains("with its repeats written out");
           String dearButSmall = regexp.formatted("~(.*a.{10})&#");
           assertThat(matches(dearButSmall)).isEmpty();
+          for (String cheap : List.of("(a*){100}", "((a|()){9}b?){9}")) {
+            assertThat(reply.apply(regexp.formatted(cheap))).contains("status=200");
+          }
           for (String query :
               List.of(
                   regexp.formatted("(a*){900}"),

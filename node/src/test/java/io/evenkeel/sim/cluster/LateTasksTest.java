@@ -125,6 +125,25 @@ class LateTasksTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norAreThoseThatAnEarlierOneMakesMeanwhile(int router) {
+    play(
+        () -> {
+          for (int id = 0; id < 5; id++) {
+            ok(0, "PUT /from2/_doc/%d {'kind': 's%d'}".formatted(id, id));
+          }
+          String earlier = start(COPY.formatted(slowly(), ""));
+          slowness = 2;
+          String second = COPY.replace("'from'", "'from2'").formatted(slowly(), "");
+          String later = send(router, second).json().get("task").asText();
+
+          assertThat(end(earlier).get("version_conflicts").asInt()).isZero();
+          assertThat(end(later).get("version_conflicts").asInt()).isZero();
+          assertThat(kinds("to")).isEqualTo("s0 s1 s2 s3 s4");
+        });
+  }
+
   private String slowly() {
     return "wait_for_completion=false&conflicts=proceed&scroll_size=1&requests_per_second="
         + 1.0 / (PAUSE_SECONDS * slowness);
