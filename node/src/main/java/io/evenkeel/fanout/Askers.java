@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * Sums the {@link Demand} of those who send frames to a server or relay, and lets them cancel.
  * Thread-safe.
  *
- * <p>An asker's figure stands for as long as it has a frame here, and a moment more. So the sum
+ * <p>An asker's figure stands for as long as a frame that states it is here, and a moment more. So the sum
  * stays right in an overload, when frames are few and far apart.
  */
 final class Askers {
@@ -64,26 +64,30 @@ final class Askers {
 
   private synchronized Deadline arrived(Frame frame) {
     long now = clock.nowNanos();
-    Asker asker = askerOf(frame);
     if (!frame.demand().equals(Demand.NONE)) {
+      Asker asker = askers.computeIfAbsent(frame.sender(), _ -> new Asker());
       total = total.plus(frame.demand()).minus(asker.demand);
       asker.demand = frame.demand();
       asker.statedAtNanos = now;
+      asker.frames++;
     }
-    asker.frames++;
     return deadlines.computeIfAbsent(
         frame.request(), _ -> new Deadline(now, now + frame.waitNanos()));
   }
 
   private synchronized void ended(Frame frame) {
-    Asker asker = askerOf(frame);
     deadlines.remove(frame.request());
-    asker.frames--;
-    asker.endedAtNanos = clock.nowNanos();
+    Asker asker = askers.get(frame.sender());
+    if (asker != null && !frame.demand().equals(Demand.NONE)) {
+      asker.frames--;
+      asker.endedAtNanos = clock.nowNanos();
+    }
   }
 
   private synchronized Demand besides(Frame frame) {
-    return total().minus(askerOf(frame).demand);
+    Demand all = total();
+    Asker asker = askers.get(frame.sender());
+    return asker == null ? all : all.minus(asker.demand);
   }
 
   synchronized Demand total() {
@@ -101,12 +105,8 @@ final class Askers {
     long since = clock.nowNanos() - (long) (EXPECTED_FRAMES * tick.periodNanos());
     int count = 0;
     for (Asker each : askers.values()) {
-      count += !each.demand.equals(Demand.NONE) && each.statedAtNanos - since > 0 ? 1 : 0;
+      count += each.statedAtNanos - since > 0 ? 1 : 0;
     }
     return count;
-  }
-
-  private Asker askerOf(Frame frame) {
-    return askers.computeIfAbsent(frame.sender(), _ -> new Asker());
   }
 }

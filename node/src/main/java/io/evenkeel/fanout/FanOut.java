@@ -364,7 +364,8 @@ public final class FanOut {
       peers.ownStride.need(frameNanos());
     }
     List.copyOf(out).forEach(Gather::check);
-    peers.updateCredit(lastTiers > 0, lastTiers > 0 ? topology.routers() - 1 : Integer.MAX_VALUE);
+    boolean pooled = lastTiers > 0 || role != Role.ROUTER;
+    peers.updateCredit(lastTiers > 0, pooled ? topology.routers() : Integer.MAX_VALUE);
     if (role != Role.RELAY) {
       pace.setStride(peers.stride());
     }

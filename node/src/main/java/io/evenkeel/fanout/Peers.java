@@ -131,7 +131,7 @@ final class Peers {
   }
 
   /** Passes on what the servers have lately said of their load. */
-  void updateCredit(boolean fromRelays, int mostOtherRouters) {
+  void updateCredit(boolean fromRelays, int mostRouters) {
     loop.requireInLoop();
     long now = loop.nowNanos();
     saturated = credit.grant(now).isSaturated();
@@ -143,7 +143,8 @@ final class Peers {
               .filter(link -> link.load.isKnown() && now - link.loadAtNanos < loadLastsNanos)
               .map(link -> link.load)
               .toList();
-      credit.heard(Load.ofBottleneck(loads, fromRelays).among(mostOtherRouters));
+      int mostOthers = Math.max(0, mostRouters - credit.demand(now).routers());
+      credit.heard(Load.ofBottleneck(loads, fromRelays).among(mostOthers));
       medianCapacity =
           loads.isEmpty() ? Load.UNKNOWN.capacity() : Load.median(loads, Load::capacity);
       // Where live servers keep missing pings, idle time is not theirs to use.
