@@ -7,6 +7,7 @@ import io.evenkeel.fanout.FanOutTimes.Event;
 import io.evenkeel.index.Share;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.PeerState;
+import io.evenkeel.runtime.Tunable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ import java.util.Set;
  */
 final class Forecast {
   /** A cover costs more than its owner's work, so only one owner in this many sits a frame out. */
-  static final int OWNERS_PER_RELIEVED = 4;
+  static final int OWNERS_PER_RELIEVED = Math.max(1, (int) Tunable.number("ownersPerRelieved", 4));
 
   /** In nanoseconds from now. */
   final Schedule schedule = new Schedule(this::finishNanos, this::frameNanos);

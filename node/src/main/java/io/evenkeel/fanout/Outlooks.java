@@ -1,13 +1,16 @@
 package io.evenkeel.fanout;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingInt;
 
 import com.carrotsearch.hppc.IntHashSet;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.Tunable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a relay announces for its askers' {@link Rota}. Any thread may read the newest. */
@@ -18,11 +21,14 @@ final class Outlooks {
   /** A slow server gets the frames that keep it this busy, and no busier than the median one. */
   private static final double BUSY = Tunable.number("slowBusyPercent", 80) / 100;
 
+  private static final double MOST_REST = 1 - 1.0 / Peer.FRAMES_PER_TURN;
+
   // A relay is behind if about that many of its last frames have waited this long past their tick.
   private static final int FRAMES_AVERAGED = 16;
   private static final long BEHIND_NANOS = Tick.NANOS;
 
   private final Peers peers;
+  private final Map<Integer, Steps> restByOwner = new HashMap<>();
   private long usualWaitNanos;
   private volatile Rota.@Nullable Outlook newest;
 
@@ -58,20 +64,36 @@ final class Outlooks {
         serving.add(share.owner());
       }
     }
-    double perSecond = peers.perSecond();
-    double enough = Math.min(peers.medianCapacity, perSecond / BUSY);
+    double enough = Math.min(peers.medianCapacity, peers.perSecond() / BUSY);
     int mayRest = Math.max(1, range.owners().size() / Forecast.OWNERS_PER_RELIEVED);
     List<Rota.Shift> shifts = new ArrayList<>();
     for (int owner : range.owners().stream().sorted(comparingDouble(peers::capacityOf)).toList()) {
-      double capacity = peers.capacityOf(owner);
-      double rest = 0;
-      if (!serving.contains(owner) || peers.hasStopped(peers.address(owner))) {
-        rest = 1;
-      } else if (peers.isSlow(owner) && mayRest-- > 0) {
-        rest = Math.clamp(1 - capacity / enough, 0, 1 - 1.0 / Peer.FRAMES_PER_TURN);
-      }
-      shifts.add(new Rota.Shift(owner, (float) rest, (float) (perSecond / capacity)));
+      boolean rests = peers.isSlow(owner) && mayRest-- > 0;
+      Steps rest = restByOwner.computeIfAbsent(owner, _ -> new Steps());
+      rest.follow(rests ? Math.max(0, 1 - peers.capacityOf(owner) / enough) : 0);
+      boolean absent = !serving.contains(owner) || peers.hasStopped(peers.address(owner));
+      shifts.add(new Rota.Shift(owner, absent ? 1 : (float) Math.min(rest.value, MOST_REST), 0));
     }
+    shifts.sort(comparingInt(Rota.Shift::server));
     return shifts;
+  }
+
+  /**
+   * A figure that follows only lasting changes, in quarters. So askers that have missed an outlook
+   * still agree with the others.
+   */
+  private static final class Steps {
+    private static final double STEP = 0.25;
+    private static final int OUTLOOKS_AVERAGED = 6;
+
+    double value;
+    private double mean;
+
+    void follow(double wanted) {
+      mean += (wanted - mean) / OUTLOOKS_AVERAGED;
+      if (Math.abs(mean - value) > 0.7 * STEP) {
+        value = STEP * Math.rint(mean / STEP);
+      }
+    }
   }
 }

@@ -26,8 +26,7 @@ final class Rota {
    * How one server is doing.
    *
    * @param rest the part of all frames that it should sit out
-   * @param busy the part of its time that its own shares take. Covers do not change it, so they do
-   *     not swing between neighbours
+   * @param busy what a relay of feature level 16 says for its own askers, and otherwise 0
    */
   record Shift(int server, float rest, float busy) {
     /** How many frames it has sat out before that one. They are evenly spaced. */
@@ -54,7 +53,7 @@ final class Rota {
   private final Map<Integer, List<Outlook>> outlooks = new TreeMap<>();
 
   private List<Relief> reliefs = List.of();
-  private List<Outlook> reliefsOutlooks = List.of();
+  private List<List<Shift>> reliefsShifts = List.of();
   private long reliefsVersion;
 
   void heard(int duty, Outlook newest) {
@@ -71,9 +70,10 @@ final class Rota {
       return List.of();
     }
     List<Outlook> due = outlooksAt(tick.number());
-    if (map.version() != reliefsVersion || !due.equals(reliefsOutlooks)) {
+    List<List<Shift>> shifts = due.stream().map(Outlook::shifts).toList();
+    if (map.version() != reliefsVersion || !shifts.equals(reliefsShifts)) {
       reliefs = reliefs(map, cut, due);
-      reliefsOutlooks = due;
+      reliefsShifts = shifts;
       reliefsVersion = map.version();
     }
     // A relay catches up by joining many ticks' frames, so their covers must then stay the same.
@@ -99,7 +99,7 @@ final class Rota {
         }
       }
     }
-    var schedule = new Schedule(id -> shifts.get(id).busy, id -> shifts.get(id).busy);
+    var schedule = new Schedule(_ -> 1, _ -> 1);
     for (int crew = 0; crew < CREWS; crew++) {
       for (Relief each : reliefs) {
         each.crews.add(
