@@ -7,7 +7,6 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ColdStandby;
 import io.evenkeel.map.Group;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.PeerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -186,7 +185,7 @@ final class Attempt {
   }
 
   /**
-   * Prefers a server that is not suspect, then one that should be able to answer, and then the
+   * Prefers a server that has not stopped, then one that should be able to answer, and then the
    * quickest. So a slow machine's work goes to those with time to spare. An avoided owner comes
    * last, as one share costs it nearly as much as all.
    */
@@ -198,11 +197,10 @@ final class Attempt {
       Address address = peers.address(server);
       boolean unfit =
           isAvoided(server)
-              || peers.detector.isDown(address)
+              || peers.hasStopped(address)
               || (server == share.owner() && gather.standIns.containsKey(share));
       int rank =
-          (unfit ? 4 : peers.detector.stateOf(address) == PeerState.SUSPECT ? 2 : 0)
-              + (map.serves(server, group) ? 0 : 1);
+          (unfit ? 2 : 0) + (map.serves(server, group) ? 0 : 1);
       boolean better = rank < bestRank || (rank == bestRank && quickest.compare(server, best) < 0);
       if (better
           && !isSpared(server, share, map)

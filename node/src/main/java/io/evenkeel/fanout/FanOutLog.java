@@ -1,6 +1,6 @@
 package io.evenkeel.fanout;
 
-import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.joining;
 
 import io.evenkeel.fanout.FanOutTimes.Stage;
@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,10 +38,27 @@ final class FanOutLog {
           .withoutExemplars()
           .register();
 
+  /** The slow frames in which one peer answered last, and the sum of their paths. */
+  private static final class Culprit {
+    int frames;
+    final long[] micros = new long[CriticalPath.PARTS.size()];
+
+    long totalMicros() {
+      return Arrays.stream(micros).sum();
+    }
+
+    @Override
+    public String toString() {
+      return IntStream.range(0, micros.length)
+          .mapToObj(i -> CriticalPath.PARTS.get(i) + " " + micros[i] / 1000 / frames)
+          .collect(joining(", ", frames + " frames (mean ms: ", ")"));
+    }
+  }
+
   private final String role;
   private final Peers peers;
   private final FanOutTimes logged = new FanOutTimes();
-  private final Map<Address, Integer> timesLast = new LinkedHashMap<>();
+  private final Map<Address, Culprit> culprits = new LinkedHashMap<>();
   private long loggedAtNanos;
 
   FanOutLog(String role, Peers peers) {
@@ -55,20 +73,28 @@ final class FanOutLog {
       return;
     }
     export(frame.wholePath());
-    timesLast.merge(frame.lastPeer, 1, Integer::sum);
+    blame(frame.lastPeer, frame.wholePath().parts());
     long nanos = peers.loop.nowNanos() - loggedAtNanos;
     if (nanos >= PERIOD_NANOS) {
       FanOutTimes times = peers.times.since(logged);
       if (times.millis(Stage.LAST, 99) >= SLOW_MILLIS && LOG.isInfoEnabled()) {
         LOG.info(
-            "As a {}: {}. Most often last: {}. {}",
+            "As a {}: {}. Last in the slowest frames: {}. {}",
             role,
             describe(times, nanos),
-            mostOftenLast(),
+            worstCulprits(),
             credit());
       }
       loggedAtNanos += nanos;
-      timesLast.clear();
+      culprits.clear();
+    }
+  }
+
+  private void blame(Address last, long[] micros) {
+    if (Arrays.stream(micros).sum() >= SLOW_MILLIS * 1000 + 2 * peers.usualNanos / 1000) {
+      Culprit culprit = culprits.computeIfAbsent(last, _ -> new Culprit());
+      culprit.frames++;
+      Arrays.setAll(culprit.micros, i -> culprit.micros[i] + micros[i]);
     }
   }
 
@@ -90,9 +116,9 @@ final class FanOutLog {
         .collect(joining(", "));
   }
 
-  private List<Map.Entry<Address, Integer>> mostOftenLast() {
-    return timesLast.entrySet().stream()
-        .sorted(comparingInt(each -> -each.getValue()))
+  private List<Map.Entry<Address, Culprit>> worstCulprits() {
+    return culprits.entrySet().stream()
+        .sorted(comparingLong(each -> -each.getValue().totalMicros()))
         .limit(NAMED)
         .toList();
   }

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.groupingBy;
 import io.evenkeel.fanout.FanOutTimes.Event;
 import io.evenkeel.index.Share;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.PeerState;
 import io.evenkeel.runtime.Tunable;
 import java.util.HashMap;
 import java.util.List;
@@ -51,11 +50,12 @@ final class Forecast {
 
   /**
    * A server of another range gets the frame from its own relay too. Its queue cannot be seen, and
-   * is taken to be as long as this range's median.
+   * is taken to be as long as this range's median. A silence is taken to last as long again.
    */
   private double finishNanos(int server) {
     Peer peer = peers.get(server);
     double queued = peer.queuedNanos(nowNanos, peers.capacityOf(server), peers.travelNanos);
+    queued += peers.detector.silentNanos(peers.address(server));
     return cut.has(server)
         ? queued + Schedule.workOf(server, comingTo(server)) * frameNanos(server)
         : Math.max(
@@ -122,7 +122,6 @@ final class Forecast {
 
   private boolean isFit(int server, Set<Address> avoided) {
     Address address = peers.address(server);
-    return !avoided.contains(address)
-        && !peers.detector.stateOf(address).isAtLeast(PeerState.SUSPECT);
+    return !avoided.contains(address) && !peers.hasStopped(address);
   }
 }

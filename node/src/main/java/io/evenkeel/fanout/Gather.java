@@ -113,7 +113,7 @@ final class Gather {
     lagging = new Lagging(peers, frame);
     hold = batch.kind.scope().hold();
     boolean free = hold.isNone() && cut.tiers() == 0;
-    avoided = free ? peers.toAvoid(cut.owners(), weight) : Set.of();
+    avoided = free ? peers.stoppedAmong(cut.owners()) : Set.of();
     standIns = free ? new Forecast(this, true).standIns(avoided) : new HashMap<>();
     standIns.putAll(cut.standIns());
     root = new Attempt(this, null);

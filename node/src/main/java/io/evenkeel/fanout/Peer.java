@@ -9,8 +9,11 @@ final class Peer {
   /** A server's usual time is a moving average over about this many frames. */
   private static final int FRAMES_AVERAGED = 16;
 
-  /** What it said of itself is forgotten after this, as is a request that may be lost. */
+  /** A request that may be lost is forgotten after this. */
   private static final long REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Its capacity is after this. A slow one is seldom asked to cover, and must stay known as slow. */
+  private static final long CAPACITY_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** However slow a server is, it gets one frame in this many if it has time for it. */
   static final int FRAMES_PER_TURN = 10;
@@ -109,7 +112,7 @@ final class Peer {
    * takes seconds to recover, so its last answer counts if that was quicker.
    */
   double capacity(long nowNanos, double usual) {
-    return load.isKnown() && nowNanos - loadAtNanos < REMEMBERED_NANOS
+    return load.isKnown() && nowNanos - loadAtNanos < CAPACITY_NANOS
         ? Math.max(load.capacity(), Math.min(lastPerSecond, usual))
         : usual;
   }

@@ -1,5 +1,7 @@
 package io.evenkeel.fanout;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.result.AnswerRoom;
@@ -12,7 +14,6 @@ import io.evenkeel.runtime.PeerState;
 import io.evenkeel.runtime.WatchedClock;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Peers {
   /** A link that brings no reply for this long is forgotten. */
   private static final long FORGOTTEN_NANOS = Duration.ofMinutes(10).toNanos();
-
-  /** About how many times its own work an owner costs, if others answer for it. */
-  private static final int COVERS_COST = 2;
 
   /** A server is slow for certain if it has less than this part of the median's capacity. */
   private static final double SLOW = 0.7;
@@ -160,28 +158,21 @@ final class Peers {
     return Math.max(ownStride.ticks(), credit.load().stride());
   }
 
-  /** Whether a new request goes to others instead of that peer. */
+  /** Whether a new request goes to a spare instead of that router. */
   boolean avoids(Address peer) {
     PeerState state = detector.stateOf(peer);
     return state != PeerState.HEALTHY
         && timing.hedging().avoids(state, quietNanos(peer), usualNanos, budget.funds());
   }
 
-  /** Those of the owners that it {@link #avoids} in a frame of that weight, which it pays for. */
-  Set<Address> toAvoid(List<Integer> owners, double weight) {
-    Set<Address> avoided = new HashSet<>();
-    for (int owner : owners) {
-      Address address = address(owner);
-      if (avoids(address)) {
-        avoided.add(address);
-        budget.spend(hasStopped(address) ? 0 : COVERS_COST * weight);
-      }
-    }
-    return avoided;
+  Set<Address> stoppedAmong(List<Integer> owners) {
+    return owners.stream().map(this::address).filter(this::hasStopped).collect(toSet());
   }
 
   boolean hasStopped(Address peer) {
-    return timing.hedging().hasStopped(detector.stateOf(peer), quietNanos(peer), usualNanos);
+    PeerState state = detector.stateOf(peer);
+    return state != PeerState.HEALTHY
+        && timing.hedging().hasStopped(state, quietNanos(peer), usualNanos);
   }
 
   /** For how long it has sent no reply. */

@@ -136,6 +136,16 @@ public final class FailureDetector {
     return watch.debts.isEmpty() ? PeerState.HEALTHY : PeerState.SLOW;
   }
 
+  /** For how long it has owed a pong, if that makes it suspect or worse, and otherwise 0. */
+  public long silentNanos(Address peer) {
+    Watch watch = watches.get(peer);
+    return watch == null ? 0 : silentNanos(watch);
+  }
+
+  private synchronized long silentNanos(Watch watch) {
+    return stateOf(watch).isAtLeast(PeerState.SUSPECT) ? loop.nowNanos() - watch.pingedAtNanos : 0;
+  }
+
   private double pingAllowanceNanos() {
     return (PING_GRACE_NANOS + 2 * medianPingNanos) * doubt();
   }
