@@ -131,9 +131,13 @@ final class Ask {
 
   /** Nobody waits for a drill, and a {@link Hold} is worth waiting for. */
   private boolean mayHedge() {
-    return (!gather.frame.isDrill() && gather.hold.isNone())
-        || exchange.isStuck()
-        || peers.detector.isDown(address);
+    if (exchange.isStuck() || peers.detector.isDown(address)) {
+      return true;
+    }
+    return !gather.frame.isDrill()
+        && gather.hold.isNone()
+        && (peers.hasStopped(address)
+            || new Forecast(gather, false).othersHaveTime(shares, server, exchange.ageNanos()));
   }
 
   /** A request that lost its race was cancelled, and its refusal shows how slow its server is. */

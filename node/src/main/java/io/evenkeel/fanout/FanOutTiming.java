@@ -15,6 +15,8 @@ import io.evenkeel.runtime.Tunable;
  * @param congestedNanos for how long a relay is passed over once its replies keep coming late
  * @param strideNanos frames are sent on every second tick once servers take twice this over one,
  *     and on every fourth from four times
+ * @param coverQueueNanos a server that is busy for longer than this gets no cover that it could be
+ *     spared
  * @param retryNanos the pause before shares that nobody could answer are asked for again
  */
 record FanOutTiming(
@@ -25,6 +27,7 @@ record FanOutTiming(
     long quietNanos,
     long congestedNanos,
     long strideNanos,
+    long coverQueueNanos,
     long retryNanos) {
   /** The defaults, unless system properties change them. */
   static final FanOutTiming CONFIGURED =
@@ -38,5 +41,6 @@ record FanOutTiming(
           Tunable.nanos("quiet", 2),
           Tunable.nanos("congested", 500),
           Tunable.nanos("stride", 10),
+          Tunable.nanos("coverQueue", 25),
           Tunable.nanos("retry", 50));
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.evenkeel.fanout.FanOutTimes.Event;
 import io.evenkeel.index.Share;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Tunable;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ final class Forecast {
   private final Peers peers;
   private final ScopeCutter.Cut cut;
   private final int searches;
+  private final int stride;
   private final long nowNanos;
 
   /** By server, what it is about to be asked for. */
@@ -40,6 +42,7 @@ final class Forecast {
     peers = gather.peers;
     cut = gather.cut;
     searches = gather.frame.searches();
+    stride = gather.stride();
     nowNanos = peers.loop.nowNanos();
     coming =
         starting
@@ -113,7 +116,11 @@ final class Forecast {
       int owner, double byNanos, Set<Address> avoided, Map<Share, Integer> standIns) {
     List<Share> own = comingTo(owner).stream().filter(share -> share.owner() == owner).toList();
     List<Cover> covers =
-        schedule.relieve(peers.map(), own, server -> isFit(server, avoided), byNanos);
+        schedule.relieve(
+            peers.map(),
+            own,
+            server -> isFit(server, avoided) && (byNanos == Double.MAX_VALUE || hasTime(server, 0)),
+            byNanos);
     covers.forEach(cover -> standIns.put(cover.share(), cover.server()));
     peers.get(owner).covered += covers.isEmpty() ? 0 : 1;
     peers.times.count(Event.RELIEVED, covers.isEmpty() ? 0 : 1);
@@ -123,5 +130,24 @@ final class Forecast {
   private boolean isFit(int server, Set<Address> avoided) {
     Address address = peers.address(server);
     return !avoided.contains(address) && !peers.hasStopped(address);
+  }
+
+  /** Whether each share has another member with time for it, now that the server is so late. */
+  boolean othersHaveTime(List<Share> shares, int server, long lateNanos) {
+    ClusterMap map = peers.map();
+    return shares.stream()
+        .allMatch(
+            share ->
+                map.serving(map.group(share.group())).stream()
+                    .anyMatch(other -> other != server && hasTime(other, lateNanos)));
+  }
+
+  /**
+   * A cover costs more than its owner's work. So one that is not needed goes only into time that
+   * would be idle, or servers with queues would lengthen each other's without end.
+   */
+  private boolean hasTime(int server, long lateNanos) {
+    long longest = Math.max(peers.timing.coverQueueNanos() * stride, lateNanos / 2);
+    return schedule.finishOf(server) <= Math.max((double) longest, 3 * frameNanos(server));
   }
 }
