@@ -30,7 +30,7 @@ public final class IdleTime implements DoubleSupplier {
   private long idleBefore;
   private long allBefore;
 
-  /** {@code cores} is how many the process may use at once. */
+  /** {@code cores} is how many the process could use at once when it started. */
   public IdleTime(Path proc, int cores) {
     this.proc = proc;
     this.cores = cores;
@@ -40,7 +40,7 @@ public final class IdleTime implements DoubleSupplier {
   public double getAsDouble() {
     try {
       BitSet allowed = allowedCores();
-      return allowed.cardinality() == cores ? idlePart(allowed) : Double.NaN;
+      return allowed.cardinality() <= cores ? idlePart(allowed) : Double.NaN;
     } catch (IOException | UncheckedIOException _) {
       return Double.NaN;
     }

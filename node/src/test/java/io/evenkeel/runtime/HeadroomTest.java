@@ -96,6 +96,7 @@ class HeadroomTest {
     Files.writeString(proc.resolve("stat"), stat.formatted(50));
     assertThat(time.getAsDouble()).isEqualTo(0.35);
     assertThat(new IdleTime(proc, 1).getAsDouble()).isNaN();
+    assertThat(new IdleTime(proc, 8).getAsDouble()).as("pinned since it started").isEqualTo(0.35);
     Files.writeString(proc.resolve("stat"), stat.formatted(150));
     assertThat(time.getAsDouble()).isZero();
   }
