@@ -15,8 +15,7 @@ import io.evenkeel.runtime.Tunable;
  * @param congestedNanos for how long a relay is passed over once its replies keep coming late
  * @param strideNanos frames are sent on every second tick once servers take twice this over one,
  *     and on every fourth from four times
- * @param coverQueueNanos a server that is busy for longer than this gets no cover that it could be
- *     spared
+ * @param coverQueueNanos a server that is busy for longer than this gets no cover by the forecast
  * @param retryNanos the pause before shares that nobody could answer are asked for again
  */
 record FanOutTiming(

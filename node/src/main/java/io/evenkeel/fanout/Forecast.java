@@ -29,7 +29,7 @@ final class Forecast {
   private final Peers peers;
   private final ScopeCutter.Cut cut;
   private final int searches;
-  private final int stride;
+  private final long queueNanos;
   private final long nowNanos;
 
   /** By server, what it is about to be asked for. */
@@ -42,7 +42,7 @@ final class Forecast {
     peers = gather.peers;
     cut = gather.cut;
     searches = gather.frame.searches();
-    stride = gather.stride();
+    queueNanos = peers.timing.coverQueueNanos() * gather.stride();
     nowNanos = peers.loop.nowNanos();
     coming =
         starting
@@ -119,7 +119,7 @@ final class Forecast {
         schedule.relieve(
             peers.map(),
             own,
-            server -> isFit(server, avoided) && (byNanos == Double.MAX_VALUE || hasTime(server, 0)),
+            server -> isFit(server, avoided) && (byNanos == Double.MAX_VALUE || hasTime(server, queueNanos)),
             byNanos);
     covers.forEach(cover -> standIns.put(cover.share(), cover.server()));
     peers.get(owner).covered += covers.isEmpty() ? 0 : 1;
@@ -139,15 +139,14 @@ final class Forecast {
         .allMatch(
             share ->
                 map.serving(map.group(share.group())).stream()
-                    .anyMatch(other -> other != server && hasTime(other, lateNanos)));
+                    .anyMatch(other -> other != server && hasTime(other, lateNanos / 2)));
   }
 
   /**
    * A cover costs more than its owner's work. So one that is not needed goes only into time that
    * would be idle, or servers with queues would lengthen each other's without end.
    */
-  private boolean hasTime(int server, long lateNanos) {
-    long longest = Math.max(peers.timing.coverQueueNanos() * stride, lateNanos / 2);
-    return schedule.finishOf(server) <= Math.max((double) longest, 3 * frameNanos(server));
+  private boolean hasTime(int server, long withinNanos) {
+    return schedule.finishOf(server) <= Math.max((double) withinNanos, 3 * frameNanos(server));
   }
 }
