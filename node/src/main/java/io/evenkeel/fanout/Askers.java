@@ -13,8 +13,8 @@ import java.util.function.Supplier;
  * Sums the {@link Demand} of those who send frames to a server or relay, and lets them cancel.
  * Thread-safe.
  *
- * <p>An asker's figure stands for as long as a frame that states it is here, and a moment more. So the sum
- * stays right in an overload, when frames are few and far apart.
+ * <p>An asker's figure stands for as long as a frame that states it is here, and a moment more. So
+ * the sum stays right in an overload, when frames are few and far apart.
  */
 final class Askers {
   /** A relay waits for no asker that has been silent for this many frames. */

@@ -199,8 +199,7 @@ final class Attempt {
           isAvoided(server)
               || peers.hasStopped(address)
               || (server == share.owner() && gather.standIns.containsKey(share));
-      int rank =
-          (unfit ? 2 : 0) + (map.serves(server, group) ? 0 : 1);
+      int rank = (unfit ? 2 : 0) + (map.serves(server, group) ? 0 : 1);
       boolean better = rank < bestRank || (rank == bestRank && quickest.compare(server, best) < 0);
       if (better
           && !isSpared(server, share, map)

@@ -119,7 +119,9 @@ final class Forecast {
         schedule.relieve(
             peers.map(),
             own,
-            server -> isFit(server, avoided) && (byNanos == Double.MAX_VALUE || hasTime(server, queueNanos)),
+            server ->
+                isFit(server, avoided)
+                    && (byNanos == Double.MAX_VALUE || hasTime(server, queueNanos)),
             byNanos);
     covers.forEach(cover -> standIns.put(cover.share(), cover.server()));
     peers.get(owner).covered += covers.isEmpty() ? 0 : 1;

@@ -12,7 +12,9 @@ final class Peer {
   /** A request that may be lost is forgotten after this. */
   private static final long REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Its capacity is after this. A slow one is seldom asked to cover, and must stay known as slow. */
+  /**
+   * Its capacity is after this. A slow one is seldom asked to cover, and must stay known as slow.
+   */
   private static final long CAPACITY_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** However slow a server is, it gets one frame in this many if it has time for it. */

@@ -145,8 +145,8 @@ final class Peers {
       credit.heard(Load.ofBottleneck(loads, fromRelays).among(mostOthers));
       medianCapacity =
           loads.isEmpty() ? Load.UNKNOWN.capacity() : Load.median(loads, Load::capacity);
-      // Where live servers keep missing pings, idle time is not theirs to use.
-      budget.setSlack(credit.load().slack() / detector.doubt());
+      budget.setSlack(credit.load().slack());
+      budget.setDoubt(detector.doubt());
       if (lane == Lane.CHEAP) {
         calls.readHedges().setSlack(budget.slack());
       }

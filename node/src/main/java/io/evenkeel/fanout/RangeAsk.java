@@ -178,7 +178,9 @@ final class RangeAsk {
   private void ended(Exchange exchange, @Nullable Reply got) {
     Address onDuty = range.duty().routers().getFirst();
     // A spare has figures of its own, and askers that still use the relay do not hear those.
-    if (got != null && got.outlook() != null && (exchange.to.equals(onDuty) || peers.hasStopped(onDuty))) {
+    if (got != null
+        && got.outlook() != null
+        && (exchange.to.equals(onDuty) || peers.hasStopped(onDuty))) {
       peers.rota.heard(range.duty().number(), got.outlook());
     }
     if (settled || gather.done) {

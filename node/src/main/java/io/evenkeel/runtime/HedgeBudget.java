@@ -43,6 +43,7 @@ public final class HedgeBudget {
   private double reserve = RESERVE;
   private long updatedAtNanos;
   private volatile double slack;
+  private volatile double doubt = 1;
 
   public HedgeBudget(Clock clock) {
     this.clock = clock;
@@ -51,17 +52,25 @@ public final class HedgeBudget {
 
   /** From 0, if the servers last said that they had no CPU to spare, to 1 if they had plenty. */
   public double slack() {
-    return slack;
+    return slack / doubt;
   }
 
   public void setSlack(double slack) {
     this.slack = slack;
   }
 
+  /**
+   * As {@link FailureDetector#doubt}. Where live servers keep missing pings, idle time is not
+   * theirs to use, and a late request is seldom lost. So slack and the reserve earn that much less.
+   */
+  public void setDoubt(double doubt) {
+    this.doubt = doubt;
+  }
+
   /** Notes requests that are made for the first time. */
   public synchronized void earn(double weight) {
     update();
-    spare += weight * SPARE_PART * slack;
+    spare += weight * SPARE_PART * slack();
     saved += weight * SAVED_PART;
   }
 
@@ -91,6 +100,6 @@ public final class HedgeBudget {
     // A debt is repaid and does not fade, so that large hedges cost no less than small ones.
     spare *= StrictMath.exp(-seconds / (spare > 0 ? SPARE_SECONDS : SAVED_SECONDS));
     saved = idleSavings + (saved - idleSavings) * StrictMath.exp(-seconds / SAVED_SECONDS);
-    reserve = Math.min(RESERVE, reserve + seconds * EARNED_EACH_SECOND);
+    reserve = Math.min(RESERVE, reserve + seconds * EARNED_EACH_SECOND / doubt);
   }
 }

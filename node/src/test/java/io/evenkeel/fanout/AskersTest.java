@@ -29,8 +29,19 @@ class AskersTest {
   private void serve(Demand demand) {
     var frame =
         new Frame(
-            SPARE, nowNanos, 1, 1, false, 1, 1, demand, 1, new Tick(0, 1), Jobs.plain(new byte[0]),
-            new long[0], false);
+            SPARE,
+            nowNanos,
+            1,
+            1,
+            false,
+            1,
+            1,
+            demand,
+            1,
+            new Tick(0, 1),
+            Jobs.plain(new byte[0]),
+            new long[0],
+            false);
     askers
         .serve(frame, _ -> completedFuture(Protocol.Reply.refusal(false, 1)), () -> Load.UNKNOWN)
         .join();
