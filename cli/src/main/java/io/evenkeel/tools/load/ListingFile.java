@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,8 +123,8 @@ final class ListingFile {
           "%s is %sa workbook, so leave out --format.".formatted(path, isZip ? "" : "not "));
     }
     try (InputStream file = Files.newInputStream(path);
-        InputStream bytes = unzipped(file);
-        var parts = WorkbookParts.open(path, bytes instanceof ProxyInputStream ? bytes : null)) {
+        InputStream bytes = unzippedUnlessBomb(file);
+        var parts = WorkbookParts.open(path, isGzipped() ? bytes : null)) {
       sheet = sheet == null ? Workbook.sheet(parts, shape) : sheet;
       sheet.read(parts, task, sink);
     }
@@ -146,7 +147,7 @@ final class ListingFile {
   private <T> T openXml(InputStream file, String before, Xml.Reading<T> reading)
       throws IOException {
     try (file;
-        InputStream bytes = unzipped(file)) {
+        InputStream bytes = unzippedUnlessBomb(file)) {
       bytes.skipNBytes(before.length());
       long skipped = before.chars().filter(c -> c == '\n').count();
       return Xml.read(path.toString(), bytes, encoding, skipped, reading);
@@ -261,6 +262,18 @@ final class ListingFile {
     }
     text.reset();
     return start.flip().toString();
+  }
+
+  private boolean isGzipped() throws IOException {
+    try (InputStream file = Files.newInputStream(path)) {
+      byte[] magic = file.readNBytes(2);
+      return GzipCompressorInputStream.matches(magic, magic.length);
+    }
+  }
+
+  private InputStream unzippedUnlessBomb(InputStream file) throws IOException {
+    BoundedInputStream counted = BoundedInputStream.builder().setInputStream(file).get();
+    return ZipBombs.checked(path, counted::getCount, unzipped(counted));
   }
 
   private InputStream unzipped(InputStream bytes) throws IOException {

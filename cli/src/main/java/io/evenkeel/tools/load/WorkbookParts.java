@@ -20,27 +20,19 @@ import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
-import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The zip archive that an .xlsx file is. Each part is held to its stated size and checksum. */
 final class WorkbookParts implements Closeable {
-  /** A sheet unpacks to some tens of times its size, and a zip bomb to a thousand. */
-  private static final int MAX_GROWTH = 200;
-
-  private static final long HARMLESS_BYTES = 32 << 20;
-
   private final Path path;
   private final ZipFile zip;
   private final Map<String, ZipArchiveEntry> parts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-  private final long maxBytes;
   private long unpacked;
 
-  private WorkbookParts(Path path, FileChannel file, long maxBytes) {
+  private WorkbookParts(Path path, FileChannel file) {
     this.path = path;
-    this.maxBytes = maxBytes;
     try {
       zip = ZipFile.builder().setSeekableByteChannel(file).get();
     } catch (IOException e) {
@@ -56,15 +48,12 @@ final class WorkbookParts implements Closeable {
    *     end
    */
   static WorkbookParts open(Path path, @Nullable InputStream gunzipped) throws IOException {
-    long maxBytes = Math.max(HARMLESS_BYTES, MAX_GROWTH * Files.size(path));
     FileChannel file = gunzipped == null ? FileChannel.open(path) : scratch();
     try {
-      if (gunzipped != null
-          && IOUtils.copyLarge(gunzipped, Channels.newOutputStream(file), 0, maxBytes)
-              == maxBytes) {
-        throw bomb(path);
+      if (gunzipped != null) {
+        gunzipped.transferTo(Channels.newOutputStream(file));
       }
-      return new WorkbookParts(path, file, maxBytes);
+      return new WorkbookParts(path, file);
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
@@ -89,10 +78,9 @@ final class WorkbookParts implements Closeable {
     if (part == null || !zip.canReadEntryData(part)) {
       throw damaged(null);
     }
-    unpacked += task == null ? Math.min(part.getSize(), maxBytes + 1) : 0;
-    if (unpacked > maxBytes) {
-      throw bomb(path);
-    }
+    // Any number of sheets may name one part. A task reads the chosen sheet again.
+    unpacked += task == null ? Math.min(part.getSize(), 1L << 50) : 0;
+    ZipBombs.check(path, Files.size(path), unpacked);
     var sum = new CRC32();
     var bytes =
         new ProxyInputStream(
@@ -126,12 +114,6 @@ final class WorkbookParts implements Closeable {
   CommandException damaged(@Nullable Exception cause) {
     String message = path + " is a damaged or incomplete workbook; save it again, as .xlsx or CSV.";
     return cause == null ? new CommandException(message) : new CommandException(message, cause);
-  }
-
-  private static CommandException bomb(Path path) {
-    return new CommandException(
-        "%s would unpack to over %d times its size, as a zip bomb does; if it is a real workbook, save the sheet as CSV."
-            .formatted(path, MAX_GROWTH));
   }
 
   @Override

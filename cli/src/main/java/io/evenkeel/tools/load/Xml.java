@@ -127,11 +127,20 @@ final class Xml {
                 .formatted(skipped + at.getLineNumber(), at.getColumnNumber());
     String said = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
     String why = e instanceof WstxEOFException ? "it is cut short" : Terminal.plain(said, 200);
-    String hint = why.matches("(?i).*(entity|missing name).*") ? "; write a plain & as &amp;" : "";
+
     return new CommandException(
         "%s cannot be read as XML%s: %s%s."
-            .formatted(file, where, why.replaceFirst("\\.$", ""), hint),
+            .formatted(file, where, why.replaceFirst("\\.$", ""), advice(why)),
         e);
+  }
+
+  private static String advice(String parsersWords) {
+    if (parsersWords.matches(".*(for entity|general entity|missing name).*")) {
+      return "; write a plain & as &amp;";
+    }
+    return parsersWords.matches(".*(encoding|0xfeff).*")
+        ? "; name its --encoding, such as UTF-8"
+        : "";
   }
 
   /** Moves to the next event. {@code END_DOCUMENT} comes only after the last document. */

@@ -7,7 +7,7 @@ import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
 import io.evenkeel.runtime.CommandException;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +43,7 @@ final class XmlOutline {
   private boolean hasText;
   private boolean mixed;
   private String field = "";
+  private String fieldBeside = "";
 
   private XmlOutline(QName name, @Nullable XmlOutline parent) {
     this.name = name;
@@ -117,31 +118,34 @@ final class XmlOutline {
    * others take their prefix. The attributes of an element with text stand beside it.
    */
   private void nameFields() {
-    var taken = new HashMap<String, XmlOutline>();
-    if (mixed) {
-      taken.put("text", this);
+    var taken = new HashSet<String>();
+    if (hasText) {
+      taken.add("text");
     }
     Stream.of(
             elements().stream().filter(child -> child.namespace().equals(namespace())),
             elements().stream().filter(child -> !child.namespace().equals(namespace())))
         .flatMap(children -> children)
-        .forEach(child -> child.take(child.name(), taken));
-    attributes.values().forEach(attribute -> attribute.take(attribute.name(), taken));
+        .forEach(child -> child.field = child.take(child.name(), taken));
+    attributes.values().forEach(own -> own.field = own.take(own.name(), taken));
     for (XmlOutline child : elements()) {
       child.nameFields();
       if (child.isText()) {
-        child.attributes().forEach(own -> own.take(child.field + "_" + own.name(), taken));
+        for (XmlOutline own : child.attributes()) {
+          own.fieldBeside = own.take(child.field + "_" + own.name(), taken);
+        }
       }
     }
   }
 
-  private void take(String wanted, Map<String, XmlOutline> taken) {
-    boolean prefixed = taken.containsKey(wanted) && !name.getPrefix().isEmpty();
+  private String take(String wanted, Set<String> taken) {
+    boolean prefixed = taken.contains(wanted) && !name.getPrefix().isEmpty();
     String base = prefixed ? name.getPrefix() + "_" + wanted : wanted;
-    field = base;
-    for (int copy = 2; taken.putIfAbsent(field, this) != null; copy++) {
-      field = base + "_" + copy;
+    String free = base;
+    for (int copy = 2; !taken.add(free); copy++) {
+      free = base + "_" + copy;
     }
+    return free;
   }
 
   String name() {
@@ -160,6 +164,11 @@ final class XmlOutline {
   /** Its key in a listing. */
   String field() {
     return field;
+  }
+
+  /** The key of an attribute that stands beside its element. */
+  String fieldBeside() {
+    return fieldBeside;
   }
 
   long count() {

@@ -73,7 +73,7 @@ final class XmlRows {
   private FileRow listing(XmlOutline element) throws XMLStreamException {
     long line = xml.line();
     chars = 0;
-    ObjectNode fields = attributes(element);
+    ObjectNode fields = attributes(element, false);
     putText(fields, "text", readChildren(element, fields));
     if (!fits(0)) {
       return new FileRow.Unreadable(line, "it is larger than a listing may be");
@@ -84,7 +84,7 @@ final class XmlRows {
   }
 
   private Value value(XmlOutline element) throws XMLStreamException {
-    ObjectNode fields = attributes(element);
+    ObjectNode fields = attributes(element, element.isText());
     if (element.isText()) {
       var content = new StringBuilder();
       readMarkup(content, false);
@@ -97,13 +97,13 @@ final class XmlRows {
     return new Value(fields.isEmpty() ? text : fields, ClientJson.object());
   }
 
-  private ObjectNode attributes(XmlOutline element) {
+  private ObjectNode attributes(XmlOutline element, boolean beside) {
     ObjectNode fields = ClientJson.object();
     for (int i = 0; i < xml.at().getAttributeCount(); i++) {
       XmlOutline attribute = element.attribute(xml, i);
       String value = xml.at().getAttributeValue(i);
       if (attribute != null && fits(CHARS_PER_TAG + value.length())) {
-        putText(fields, attribute.field(), value);
+        putText(fields, beside ? attribute.fieldBeside() : attribute.field(), value);
       }
     }
     return fields;

@@ -191,6 +191,19 @@ class XmlFeedTest {
   }
 
   @Test
+  void aGzipBombIsRefused() throws IOException {
+    byte[] bomb = gzip(jobs("<x/>".repeat(20 << 20)).getBytes(UTF_8));
+
+    assertThatThrownBy(() -> read(bomb, null)).hasMessageContaining("zip bomb");
+  }
+
+  @Test
+  void strayTextRenamesNoFieldOfAListing() throws IOException {
+    assertThat(rows("<jobs><job kind='a'>new<title>Cook</title></job></jobs>"))
+        .containsExactly("1: {'kind':'a','title':'Cook','text':'new'}");
+  }
+
+  @Test
   void aListingThatIsTooLargeSpoilsOnlyItself() throws IOException {
     assertThat(rows(jobs("<tag>x</tag>".repeat(500_000), "<tag>y</tag>")))
         .containsExactly("1: it is larger than a listing may be", "1: {'tag':'y'}");
