@@ -5,6 +5,33 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 
 [The bugs](bugs/README.md) have a page each: who found it, its cause, its fix and its test.
 
+## Start here
+
+These twenty decisions explain today's design. The sections below list every page, with the designs that were replaced.
+
+| | Decision | Why |
+|--:|---|---|
+| 1 | [A listing is served where its words are least crowded](load-rule.md) | Every search waits for the server with the most matches. |
+| 2 | [The group's leader places it](who-places.md) | It needs only its neighbours' counts, and sees all of its own choices. |
+| 3 | [A write waits for room, which a bank lends](the-bank.md) | A bound on balance cannot rest on old reports, and a census waits for the slowest server. |
+| 4 | [Listings lie in RocksDB's blob files](record-store.md) | Compaction then moves only keys. |
+| 5 | [A write is acknowledged once every member has applied it](acknowledging-writes.md) | Any member can then answer for a frozen one. |
+| 6 | [Two servers share one lease](leases-and-eviction.md) | Heartbeats do not grow with the number of groups. |
+| 7 | [A late write is superseded](order-of-arrival.md) | A router cannot tell whether a client has given up. |
+| 8 | [A group splits where it stands](splitting-groups.md) | A copy of the whole is a copy of each half, so the protocol gains no step. |
+| 9 | [The map spreads through watchers](map-spread.md) | In a fixed tree, a dead parent hides the news of its own death. |
+| 10 | [Two histories of the map are never merged](forked-maps.md) | Each fix of the merge left another loss. |
+| 11 | [The router makes a plan that needs nothing from a server](self-contained-plans.md) | A search is parsed once, and no score depends on where a listing is. |
+| 12 | [The kernel is the index](kernel-as-index.md) | A server's CPU for each search decides the cluster's size. |
+| 13 | [A search reads one base and one delta](one-base-and-one-delta.md) | Each further segment had a fixed cost. |
+| 14 | [A share's owner shows an edit first, and a cover reads as a get does](covers-and-versions.md) | No search goes back in time, and only covers wait. |
+| 15 | [An overdue request races a second attempt](lateness.md) | One rule serves for a frozen server, a slow one and a lost message. |
+| 16 | [Servers give routers credit](admission-by-credit.md) | Routers' own limits added up to far more than the servers could answer. |
+| 17 | [Routers relay, on one tick](routers-as-relays.md) | Servers that relayed set the whole cluster's peak. |
+| 18 | [A scroll pins a view, which keeps replaced versions](pinned-views.md) | It is exact and outlasts failures, and costs only what is edited meanwhile. |
+| 19 | [One feature level in the map](rolling-upgrades.md) | Upgrades roll, and no field is lost on its way through an old node. |
+| 20 | [The protocols run under a seeded simulator](fault-simulator.md) | Reasoning had been their only check. |
+
 ## Placement and moves
 
 - [The load rule](load-rule.md)
@@ -150,7 +177,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [A scope is enforced round the plan](scoped-users.md)
 - [One command founds and restarts, with a ticket](founding-tickets.md)
 - [Three modules](modules.md)
-- [Loading files](loading-files.md)
+- [Loading files](loading-files.md), and [XML feeds and workbooks](feeds-and-workbooks.md)
 - [Snapshots, and restoring to a moment](snapshots.md)
 - [What was defined at a moment](timeline.md)
 - [Carrying a log on after a restore in place](sequels.md)
