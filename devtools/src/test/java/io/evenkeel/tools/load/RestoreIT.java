@@ -66,11 +66,20 @@ class RestoreIT {
             .map(block -> block.group(1))
             .toList();
 
-    shell(steps.get(0) + steps.get(1).replace("size=1000", "size=2"));
+    shell(steps.get(0) + steps.get(2).replace("size=1000", "size=2"));
     send("DELETE", "/jobs", "");
-    send("PUT", "/jobs", Files.readString(folder.resolve("index.json")));
+    String profiled = "{\"profile\": true}";
+    Files.writeString(
+        folder.resolve("searches.jsonl"),
+        String.join("\n", profiled, "{\"size\": 1}", "{\"query\": {\"span_or\": {}}}", profiled));
+    shell(steps.get(1)); // It creates the index.
+    assertThat(Files.readAllLines(folder.resolve("log")))
+        .map(String::strip)
+        .containsExactly(
+            "2 [search] does not support [true] for [profile]",
+            "1 unknown or unsupported query [span_or]");
     cluster.send("DELETE", "/jobs/_doc/gone" + EXTERNAL + 1234567890123456792L, "");
-    shell(steps.get(2));
+    shell(steps.get(3));
 
     assertOddListingsAreIn("jobs");
     assertThat(send("GET", "/near/_count", "").get("count").asInt()).isOne();
@@ -248,7 +257,9 @@ class RestoreIT {
     String launcher = "'" + Path.of("bin/evenkeel").toAbsolutePath() + "'";
     var builder = new ProcessBuilder("bash", "-ec", commands.replace("bin/evenkeel", launcher));
     String url = cluster.url().toString();
-    builder.environment().putAll(Map.of("OLD", url, "EVENKEEL_URL", url, "EVENKEEL_NO_BUILD", "1"));
+    builder
+        .environment()
+        .putAll(Map.of("OLD", url, "TRIAL", url, "EVENKEEL_URL", url, "EVENKEEL_NO_BUILD", "1"));
     Path log = folder.resolve("log");
     builder.directory(folder.toFile()).redirectErrorStream(true).redirectOutput(log.toFile());
     int exit = builder.start().waitFor();

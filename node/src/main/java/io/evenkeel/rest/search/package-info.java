@@ -1,7 +1,7 @@
 /**
- * The endpoints that run queries. Searches are parsed and rendered on the connection's I/O thread
- * and block nothing. Scrolls and writes by query page through <b>matches</b>, and block a virtual
- * thread. Thread-safe.
+ * The endpoints that run queries. A search is parsed on the connection's I/O thread, unless that
+ * would be slow, and blocks nothing. It is rendered on a render thread or a worker. Scrolls and
+ * writes by query page through <b>matches</b>, and block a virtual thread. Thread-safe.
  */
 @NullMarked
 package io.evenkeel.rest.search;
