@@ -149,6 +149,13 @@ public final class ByteReader {
     return new String(bytes, from, length, UTF_8);
   }
 
+  /** Moves past what {@link #readString()} would read, and says whether it is that text. */
+  public boolean skipIfIs(String text) {
+    int from = skipBytes();
+    byte[] utf8 = text.getBytes(UTF_8);
+    return Arrays.equals(bytes, from, position, utf8, 0, utf8.length);
+  }
+
   /** Moves past what {@link #readBytes} would read, and returns where those bytes begin. */
   public int skipBytes() {
     return take(readCount(1));

@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
@@ -61,6 +62,25 @@ class FetchedVersionsTest {
   void aVersionIsAskedForOnce() {
     assertThat(List.of(fetch(one), fetch(one), fetch(one))).containsOnly("one");
     assertThat(asked).isOne();
+  }
+
+  @Test
+  void aSmallPageAsksOnlyForItsGapsAndThenNeedsNoTurnOfTheLoop() {
+    List<String> ids = rig.load("id", 10);
+    rig.await(fetchWithASecondsPatience(List.of(ids.get(0), ids.get(4), ids.get(9))));
+    List<String> askedFor = new ArrayList<>();
+    rig.world.filter(
+        (_, _, message) -> {
+          if (message instanceof ReadIds read) {
+            read.ids().forEach(wanted -> askedFor.add(wanted.id()));
+          }
+          return false;
+        });
+    List<String> texts = ids.stream().map(id -> id.repeat(20)).toList();
+
+    assertThat(rig.await(fetchWithASecondsPatience(ids))).map(Rig::text).isEqualTo(texts);
+    assertThat(askedFor).containsOnly(IntStream.of(1, 2, 3, 5, 6, 7, 8).mapToObj(ids::get).toArray(String[]::new));
+    assertThat(fetchWithASecondsPatience(ids).getNow(List.of())).map(Rig::text).isEqualTo(texts);
   }
 
   @Test

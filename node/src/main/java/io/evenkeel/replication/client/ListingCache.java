@@ -1,5 +1,8 @@
 package io.evenkeel.replication.client;
 
+import java.util.List;
+import io.evenkeel.wire.Hashes;
+import io.evenkeel.replication.ReadResult;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.replication.Wanted;
@@ -11,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The hits that a router has shown lately: one version of each id, as the excerpt last asked for. A
- * version never changes, so a search that finds it again asks nobody. Confined to one thread.
+ * version never changes, so a search that finds it again asks nobody. Thread-safe.
  */
 final class ListingCache {
+  /** Nothing is charged for what {@link #findPage} gives, so it stops past this. */
+  private static final int MOST_PAGE_BYTES = 256 << 10;
+
   private final ByteRing ring;
   private final ByteWriter entry = new ByteWriter();
 
@@ -21,15 +27,27 @@ final class ListingCache {
     ring = new ByteRing(bytes);
   }
 
-  /** Makes finding the ids with those hashes quicker. It takes the array over. */
-  void prefetch(long indexId, long[] hashes) {
-    for (int i = 0; i < hashes.length; i++) {
-      hashes[i] ^= indexId;
+  /** For each of a few versions, its listing or null. They all wait for memory at once. */
+  @Nullable ReadResult[] findPage(long indexId, List<Wanted> versions, long excerptNumber) {
+    long[] keys = new long[versions.size()];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = Hashes.of(versions.get(i).id()) ^ indexId;
     }
-    ring.prefetch(hashes);
+    var found = new ReadResult[keys.length];
+    synchronized (this) {
+      ring.prefetch(keys);
+      for (int i = 0, bytes = 0; i < keys.length && bytes < MOST_PAGE_BYTES; i++) {
+        Listing listing = find(indexId, versions.get(i), keys[i] ^ indexId, excerptNumber);
+        if (listing != null) {
+          found[i] = new ReadResult.Found(listing);
+          bytes += listing.sourceLength();
+        }
+      }
+    }
+    return found;
   }
 
-  @Nullable Listing find(long indexId, Wanted wanted, long hash, long excerptNumber) {
+  synchronized @Nullable Listing find(long indexId, Wanted wanted, long hash, long excerptNumber) {
     long address = wanted.namesAVersion() ? ring.find(hash ^ indexId) : ByteRing.NOWHERE;
     if (address == ByteRing.NOWHERE) {
       return null;
@@ -39,7 +57,7 @@ final class ListingCache {
         || in.readUnsigned() != indexId
         || in.readUnsigned() != wanted.term()
         || in.readUnsigned() != wanted.seqNo()
-        || !in.readString().equals(wanted.id())) {
+        || !in.skipIfIs(wanted.id())) {
       return null;
     }
     var listing =
@@ -62,7 +80,7 @@ final class ListingCache {
   }
 
   /** An entry has what names the version, and then what a hit can show of it. */
-  void put(Listing listing, long excerptNumber) {
+  synchronized void put(Listing listing, long excerptNumber) {
     byte[] source = requireNonNull(listing.source());
     if (source.length < ByteRing.LARGEST_ENTRY) {
       entry.clear();

@@ -13,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One call to read listings. It is built on the caller's thread, and then belongs to the loop. */
 final class PendingRead {
-  private static final int MOST_URGENT_IDS = 200;
+  static final int MOST_URGENT_IDS = 200;
 
   /** A large read asks in rounds, so that no step of it holds up the loop or the network. */
   private static final int IDS_PER_ROUND = 400;
@@ -93,16 +92,6 @@ final class PendingRead {
   /** Whether its messages keep off the urgent connection. */
   boolean isLarge() {
     return results.length > MOST_URGENT_IDS;
-  }
-
-  /** The hashes of the ids that it will ask for first. */
-  long[] firstHashes() {
-    long[] hashes = new long[Math.min(unasked.size(), MOST_URGENT_IDS)];
-    Iterator<Lookup> lookups = unasked.iterator();
-    for (int i = 0; i < hashes.length; i++) {
-      hashes[i] = lookups.next().hash;
-    }
-    return hashes;
   }
 
   long likelyBytes() {

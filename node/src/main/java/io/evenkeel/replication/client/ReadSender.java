@@ -174,7 +174,6 @@ final class ReadSender {
 
   private void startThoseThatFit(ClusterMap map) {
     for (PendingRead read : room.admit()) {
-      cache.prefetch(read.indexId, read.firstHashes());
       ask(map, read);
     }
   }

@@ -1,5 +1,7 @@
 package io.evenkeel.replication.client;
 
+import java.util.Arrays;
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.Checkpoint;
@@ -54,6 +56,7 @@ public final class RemoteDocuments implements DocumentClient {
   private final Convoys convoys;
   private final ReadSender reads;
   private final RefreshSender refreshes;
+  private final ListingCache cache = new ListingCache(CACHE_BYTES);
   private final Excerpts excerpts = new Excerpts();
 
   /**
@@ -85,7 +88,7 @@ public final class RemoteDocuments implements DocumentClient {
             network,
             calls,
             maps,
-            new ListingCache(CACHE_BYTES),
+            cache,
             new ReadRoom(memory));
     refreshes = new RefreshSender(loop, calls, maps);
   }
@@ -151,11 +154,43 @@ public final class RemoteDocuments implements DocumentClient {
     if (ids.isEmpty() || !map.laidOut()) {
       return completedFuture(Collections.nCopies(ids.size(), ReadResult.UNCONFIRMED));
     }
+    Excerpts.Known known = excerpts.of(excerpt);
+    if (ids.size() > PendingRead.MOST_URGENT_IDS || !ids.getFirst().namesAVersion()) {
+      return submit(indexId, ids, known, patience, timeout, payer);
+    }
+    // Most pages are cached, and so need not pass through the reads' loop.
+    @Nullable ReadResult[] results = cache.findPage(indexId, ids, known.number);
+    List<Wanted> lacking = new ArrayList<>();
+    for (int i = 0; i < results.length; i++) {
+      if (results[i] == null) {
+        lacking.add(ids.get(i));
+      }
+    }
+    return lacking.isEmpty()
+        ? completedFuture(Arrays.asList(results))
+        : submit(indexId, lacking, known, patience, timeout, payer)
+            .thenApply(read -> filled(results, read));
+  }
+
+  private static List<ReadResult> filled(@Nullable ReadResult[] gapped, List<ReadResult> rest) {
+    for (int i = 0, next = 0; i < gapped.length; i++) {
+      gapped[i] = gapped[i] == null ? rest.get(next++) : gapped[i];
+    }
+    return Arrays.asList(gapped);
+  }
+
+  private CompletableFuture<List<ReadResult>> submit(
+      long indexId,
+      List<Wanted> ids,
+      Excerpts.Known excerpt,
+      Duration patience,
+      Duration timeout,
+      MemoryBudget.@Nullable Claim payer) {
     var read =
         new PendingRead(
             indexId,
             ids,
-            excerpts.of(excerpt),
+            excerpt,
             new ReadDeadline(loop.nowNanos(), patience, timeout),
             payer == null ? memory.new Claim() : payer);
     reads.submit(read);
