@@ -65,6 +65,7 @@ final class Exchange {
       Consumer<@Nullable Reply> whenEnded) {
     peers.loop.requireInLoop();
     gather.sent.add(this);
+    gather.leastToCome.addAndGet(gather.isStarting() ? 1 : 0);
     peers.times.count(Event.REQUESTS, 1);
     Frame own = frame.asRequest(number, gather.leftNanos(), regular ? frame.demand() : Demand.NONE);
     Glossary.Known known = glossary == null ? Glossary.Known.NO_COPY : glossary.known();
@@ -87,11 +88,17 @@ final class Exchange {
     // A reply that is too large by itself is for the loop to judge.
     long bytes = got == null ? 0 : Math.min(got.bytes(), peers.inbox.mostBytes());
     if (peers.inbox.tryTake(bytes)) {
-      peers.loop.execute(
+      Runnable task =
           () -> {
             peers.inbox.giveBack(bytes);
             taking.run();
-          });
+          };
+      // Noting a reply takes less than waking the loop would, unless the merge follows.
+      if (gather.leastToCome.decrementAndGet() > 0 && got != null && !gather.frame.costly()) {
+        peers.loop.executeHere(task);
+      } else {
+        peers.loop.execute(task);
+      }
     } else {
       peers.loop.execute(
           () -> {

@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.evenkeel.fanout.FanOutTimes.Event;
 import io.evenkeel.fanout.FanOutTimes.Stage;
 import io.evenkeel.fanout.JobQueue.Merged;
@@ -45,6 +46,9 @@ final class Gather {
   final Map<Share, Integer> standIns;
 
   final List<Exchange> sent = new ArrayList<>();
+
+  /** So many more requests must end before it can be complete. Any thread may count. */
+  final AtomicInteger leastToCome = new AtomicInteger();
 
   /** What one server's work on this frame counts for in the budget for asking twice. */
   final double weight;
