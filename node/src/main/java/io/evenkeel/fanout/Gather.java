@@ -1,6 +1,5 @@
 package io.evenkeel.fanout;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.evenkeel.fanout.FanOutTimes.Event;
 import io.evenkeel.fanout.FanOutTimes.Stage;
 import io.evenkeel.fanout.JobQueue.Merged;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One frame on its way: what its requests are measured against, its deadline, and the merge. */

@@ -173,7 +173,12 @@ final class JobQueue {
 
   /** Returns how many jobs waited before. */
   synchronized int add(Kind kind, Ticket ticket) {
-    waiting.computeIfAbsent(kind, _ -> new ArrayDeque<>()).add(ticket);
+    // There is mostly one kind, which is quicker to compare than to hash.
+    Map.Entry<Kind, Deque<Ticket>> newest = waiting.lastEntry();
+    (newest != null && newest.getKey().equals(kind)
+            ? newest.getValue()
+            : waiting.computeIfAbsent(kind, _ -> new ArrayDeque<>()))
+        .add(ticket);
     jobs += ticket.jobs.size();
     bytes += ticket.bytes();
     return jobs - ticket.jobs.size();

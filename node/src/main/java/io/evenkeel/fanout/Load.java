@@ -87,7 +87,7 @@ record Load(
   }
 
   boolean isKnown() {
-    return !withStride(1).equals(UNKNOWN);
+    return Float.isFinite(capacity) || !withStride(1).equals(UNKNOWN);
   }
 
   /**

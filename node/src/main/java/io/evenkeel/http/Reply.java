@@ -54,7 +54,7 @@ final class Reply {
     }
     String head =
         "HTTP/1.1 "
-            + HttpResponseStatus.valueOf(status)
+            + (status == 200 ? "200 OK" : HttpResponseStatus.valueOf(status).toString())
             + "\r\n"
             + headers
             + moreHeaders

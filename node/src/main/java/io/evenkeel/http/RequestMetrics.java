@@ -1,7 +1,10 @@
 package io.evenkeel.http;
 
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Counts and times requests by route, in the process's Prometheus registry. Thread-safe. */
 final class RequestMetrics {
@@ -23,10 +26,26 @@ final class RequestMetrics {
           .withoutExemplars()
           .register();
 
+  private record Series(
+      String route, int status, CounterDataPoint requests, DistributionDataPoint seconds) {}
+
+  /** Most requests end as the last one did. Threads race for it harmlessly. */
+  private static @Nullable Series last;
+
   private RequestMetrics() {}
 
   static void record(String route, int status, long elapsedNanos) {
-    REQUESTS.labelValues(route, Integer.toString(status)).inc();
-    SECONDS.labelValues(route).observe(elapsedNanos / 1e9);
+    Series series = last;
+    if (series == null || series.status != status || !series.route.equals(route)) {
+      series =
+          new Series(
+              route,
+              status,
+              REQUESTS.labelValues(route, Integer.toString(status)),
+              SECONDS.labelValues(route));
+      last = series;
+    }
+    series.requests.inc();
+    series.seconds.observe(elapsedNanos / 1e9);
   }
 }

@@ -111,8 +111,10 @@ final class RouteTable {
     for (int i = 0; i < pattern.size(); i++) {
       String name = pattern.get(i);
       if (name.startsWith("{")) {
+        String raw = segments.get(i);
         values.put(
-            name.substring(1, name.length() - 1), new QueryStringDecoder(segments.get(i)).path());
+            name.substring(1, name.length() - 1),
+            raw.indexOf('%') < 0 ? raw : new QueryStringDecoder(raw).path());
       }
     }
     return values;

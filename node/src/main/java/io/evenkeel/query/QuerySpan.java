@@ -57,10 +57,6 @@ record QuerySpan(int from, int to) {
     return at < body.length && body[at] == wanted ? at + 1 : body.length + 1;
   }
 
-  byte[] query(byte[] body) {
-    return Arrays.copyOfRange(body, from, to);
-  }
-
   /** The body with a query that matches nothing in the place of its own. */
   byte[] rest(byte[] body) {
     byte[] rest = Arrays.copyOf(body, from + NO_QUERY.length + body.length - to);

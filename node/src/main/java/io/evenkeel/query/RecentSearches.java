@@ -1,5 +1,6 @@
 package io.evenkeel.query;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
@@ -74,8 +75,8 @@ public final class RecentSearches {
     Template template = span == null ? null : template(parser, registry, span.rest(body));
     if (span != null && template != null) {
       try {
-        return parser.read(
-            template.with(StrictJson.object(span.query(body), "parsing_exception")), template);
+        JsonNode query = StrictJson.object(body, span.from(), span.to(), "parsing_exception");
+        return parser.read(template.with(query), template);
       } catch (ApiException _) {
         // Only the whole body says which of its errors comes first.
       }

@@ -101,8 +101,8 @@ public final class PlanCost {
 
   private static long leaves(List<Node> nodes) {
     long sum = 0;
-    for (Node node : nodes) {
-      sum += leaves(node);
+    for (int i = 0; i < nodes.size(); i++) {
+      sum += leaves(nodes.get(i));
     }
     return sum;
   }

@@ -1,6 +1,5 @@
 package io.evenkeel.replication;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
@@ -11,6 +10,7 @@ import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Codec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -79,7 +79,8 @@ class FetchedVersionsTest {
     List<String> texts = ids.stream().map(id -> id.repeat(20)).toList();
 
     assertThat(rig.await(fetchWithASecondsPatience(ids))).map(Rig::text).isEqualTo(texts);
-    assertThat(askedFor).containsOnly(IntStream.of(1, 2, 3, 5, 6, 7, 8).mapToObj(ids::get).toArray(String[]::new));
+    assertThat(askedFor)
+        .containsOnly(IntStream.of(1, 2, 3, 5, 6, 7, 8).mapToObj(ids::get).toArray(String[]::new));
     assertThat(fetchWithASecondsPatience(ids).getNow(List.of())).map(Rig::text).isEqualTo(texts);
   }
 

@@ -1,6 +1,7 @@
 package io.evenkeel.query.aggs;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.result.AggPartial;
@@ -18,6 +19,8 @@ public final class Aggregations {
   record Named(String name, Aggregation aggregation, @Nullable JsonNode meta) {}
 
   public static final Aggregations NONE = new Aggregations(List.of(), null);
+
+  private static final SerializedString DOC_COUNT = new SerializedString("doc_count");
 
   private final List<Named> all;
   private final @Nullable ShownKeys shownKeys;
@@ -77,7 +80,8 @@ public final class Aggregations {
   void writeBucket(long count, List<AggPartial> within, Rendering rendering, JsonGenerator json)
       throws IOException {
     rendering.countBucket();
-    json.writeNumberField("doc_count", count);
+    json.writeFieldName(DOC_COUNT);
+    json.writeNumber(count);
     write(within, rendering, json);
   }
 }

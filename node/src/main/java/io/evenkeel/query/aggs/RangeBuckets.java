@@ -16,12 +16,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code range} and {@code date_range} aggregations. A range excludes its end. */
 final class RangeBuckets {
   private static final int MAX_RANGES = 1000;
+  private static final int FEW_RANGES = 16;
   private static final Comparator<Range> BY_BOUNDS =
       Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to);
 
@@ -79,7 +81,7 @@ final class RangeBuckets {
         type,
         plan.apply(ranges),
         keyed ? FixedBuckets.Layout.KEYED : FixedBuckets.Layout.ARRAY,
-        Lists.map(ranges, range -> () -> label(range, keyed)),
+        Lists.map(ranges, range -> labelOf(range, keyed, ranges.size())),
         subs);
   }
 
@@ -143,6 +145,15 @@ final class RangeBuckets {
       first--; // Past 2^53, up to 512 numbers round up to the bound.
     }
     return first;
+  }
+
+  /** A few short labels are made at once, since searches that share a template share those. */
+  private Supplier<FixedBuckets.Label> labelOf(Range range, boolean keyed, int ranges) {
+    if (dates != null || ranges > FEW_RANGES) {
+      return () -> label(range, keyed);
+    }
+    FixedBuckets.Label label = label(range, keyed);
+    return () -> label;
   }
 
   private FixedBuckets.Label label(Range range, boolean keyed) {

@@ -10,6 +10,8 @@ import java.util.TreeMap;
 
 /** The {@code fields} option: names and patterns, each with an optional {@code ^boost}. */
 record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
+  private static final Comparator<Mapped.Leaf> BY_PATH = (a, b) -> a.path().compareTo(b.path());
+
   static FieldList of(ParseContext context, Options options) {
     return of(context, options.texts("fields"), options.flag("lenient", false));
   }
@@ -22,7 +24,7 @@ record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
     if (entries.size() > ParseContext.MAX_CLAUSES) {
       throw ParseContext.tooManyClauses();
     }
-    Map<Mapped.Leaf, Float> boosts = new TreeMap<>(Comparator.comparing(Mapped.Leaf::path));
+    Map<Mapped.Leaf, Float> boosts = new TreeMap<>(BY_PATH);
     for (String entry : entries.isEmpty() ? List.of("*") : entries) {
       int caret = entry.indexOf('^');
       float boost =
@@ -40,7 +42,7 @@ record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
     if (suffix.isEmpty()) {
       return this;
     }
-    Map<Mapped.Leaf, Float> suffixed = new TreeMap<>(Comparator.comparing(Mapped.Leaf::path));
+    Map<Mapped.Leaf, Float> suffixed = new TreeMap<>(BY_PATH);
     boosts.forEach(
         (field, boost) -> {
           Mapped.Leaf namesake = context.schema().field(field.path() + suffix);

@@ -212,9 +212,10 @@ public final class QueryParser {
   }
 
   private List<Node> clauses(Options options, String key, float boost) {
-    List<Node> clauses = new ArrayList<>();
-    for (JsonNode json : options.list(key)) {
-      clauses.add(parse(json, boost));
+    List<JsonNode> given = options.list(key);
+    List<Node> clauses = new ArrayList<>(given.size());
+    for (int i = 0; i < given.size(); i++) {
+      clauses.add(parse(given.get(i), boost));
     }
     return clauses;
   }

@@ -22,8 +22,8 @@ final class RangeQueries {
   private RangeQueries() {}
 
   static Node parse(ParseContext context, String path, Options options) {
-    Bound lower = bound(context, options, "gt", "from", "include_lower");
-    Bound upper = bound(context, options, "lt", "to", "include_upper");
+    Bound lower = bound(context, options, List.of("gt", "gte"), "from", "include_lower");
+    Bound upper = bound(context, options, List.of("lt", "lte"), "to", "include_upper");
     Mapped.Leaf field = context.searchable(path);
     FieldType ends =
         field == null
@@ -65,18 +65,18 @@ final class RangeQueries {
   }
 
   private static Bound bound(
-      ParseContext context, Options options, String exclusive, String plain, String includeKey) {
+      ParseContext context, Options options, List<String> keys, String plain, String includeKey) {
     List<String> order = options.has(includeKey) ? options.remaining() : List.of();
     boolean flag = options.flag(includeKey, true);
     var bound = new Bound(options.optionalText(plain), flag);
-    for (String key : List.of(exclusive, exclusive + "e")) {
+    for (String key : keys) {
       String value = options.optionalText(key);
       if (value == null) {
         continue;
       } else if (bound.value() != null) {
         throw options.error("has two bounds on the side of [" + key + "]");
       }
-      boolean included = !key.equals(exclusive);
+      boolean included = key.endsWith("e");
       if (options.has(includeKey) && flag != included) {
         context.refuseInWrite("an [" + includeKey + "] that contradicts its bound");
       }

@@ -35,7 +35,9 @@ public final class Nodes {
   }
 
   public static Node termSet(String field, Collection<String> texts) {
-    return texts.isEmpty() ? Node.NONE : new Node.TermSet(field, List.copyOf(new TreeSet<>(texts)));
+    return texts.isEmpty()
+        ? Node.NONE
+        : new Node.TermSet(field, List.copyOf(texts.size() == 1 ? texts : new TreeSet<>(texts)));
   }
 
   public static Node ids(Collection<String> ids) {
@@ -81,10 +83,18 @@ public final class Nodes {
       int minimumShould) {
     int minimum = must.isEmpty() && filter.isEmpty() ? Math.max(1, minimumShould) : minimumShould;
     var clauses = new Clauses();
-    must.forEach(node -> clauses.require(node, clauses.must));
-    filter.forEach(node -> clauses.require(unscored(node), clauses.filter));
-    mustNot.forEach(node -> addChoices(unscored(node), clauses.mustNot, true));
-    should.forEach(node -> addChoices(node, clauses.should, minimum <= 1));
+    for (int i = 0; i < must.size(); i++) {
+      clauses.require(must.get(i), clauses.must);
+    }
+    for (int i = 0; i < filter.size(); i++) {
+      clauses.require(unscored(filter.get(i)), clauses.filter);
+    }
+    for (int i = 0; i < mustNot.size(); i++) {
+      addChoices(unscored(mustNot.get(i)), clauses.mustNot, true);
+    }
+    for (int i = 0; i < should.size(); i++) {
+      addChoices(should.get(i), clauses.should, minimum <= 1);
+    }
     return clauses.build(minimum);
   }
 

@@ -40,6 +40,12 @@ public final class PlanCodec {
   /** What most plans lack. */
   record Narrowing(@Nullable Node postFilter, List<SortValue> after) {}
 
+  @SuppressWarnings("ArrayRecordComponent") // Never changed, and never compared.
+  private record Written(Page page, byte[] bytes) {}
+
+  /** The odd places are for scored pages. Threads race for a place harmlessly. */
+  private static final @Nullable Written[] WRITTEN_PAGES = new Written[512];
+
   private static final Narrowing NO_NARROWING = new Narrowing(null, List.of());
   private static final List<Node> NO_NODES = Arrays.asList();
   private static final Codec<Node> NODES = Codec.of(Node.class);
@@ -65,7 +71,7 @@ public final class PlanCodec {
   /** Throws a 400 if it is too large to send. The meter hears of the buffers that it takes. */
   public static ByteWriter written(Plan plan, LongConsumer meter) {
     try {
-      ByteWriter out = newWriter(512, meter);
+      ByteWriter out = newWriter(384, meter);
       write(out, plan, meter);
       return out;
     } catch (BufferOverflowException _) {
@@ -99,9 +105,7 @@ public final class PlanCodec {
   private static void write(ByteWriter out, Plan plan, LongConsumer meter) {
     writeNode(out, TermPacking.packed(plan.query()));
     out.writeSigned(plan.topN());
-    ByteWriter page = newWriter(128, meter);
-    PAGES.write(page, new Page(plan.sort(), plan.scored(), plan.aggs()));
-    out.writeBytes(page);
+    out.writeBytes(bytesOf(new Page(plan.sort(), plan.scored(), plan.aggs()), meter));
     Node postFilter = plan.postFilter();
     boolean narrowed = postFilter != null || !plan.after().isEmpty();
     out.writeByte(narrowed ? 1 : 0);
@@ -109,6 +113,25 @@ public final class PlanCodec {
       Node packed = postFilter == null ? null : TermPacking.packed(postFilter);
       NARROWINGS.write(out, new Narrowing(packed, plan.after()));
     }
+  }
+
+  /** Searches that share a template share its very lists. */
+  @SuppressWarnings("ReferenceEquality")
+  private static byte[] bytesOf(Page page, LongConsumer meter) {
+    int hash = 31 * System.identityHashCode(page.aggs) + System.identityHashCode(page.sort);
+    int at = (2 * hash + (page.scored ? 1 : 0)) & (WRITTEN_PAGES.length - 1);
+    Written known = WRITTEN_PAGES[at];
+    if (known != null && known.page.aggs == page.aggs && known.page.sort == page.sort) {
+      return known.bytes;
+    }
+    ByteWriter out = newWriter(128, meter);
+    PAGES.write(out, page);
+    byte[] bytes = out.toByteArray();
+    boolean unchanging = List.copyOf(page.aggs) == page.aggs && List.copyOf(page.sort) == page.sort;
+    if (unchanging && bytes.length <= Recurring.LONGEST_BYTES) {
+      WRITTEN_PAGES[at] = new Written(page, bytes);
+    }
+    return bytes;
   }
 
   /** The next plan in {@code source}, which the reader is over. */

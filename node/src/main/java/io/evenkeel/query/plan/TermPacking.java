@@ -57,7 +57,14 @@ public final class TermPacking {
     }
     List<Node> merged = new ArrayList<>(nodes.size());
     for (int from = 0, to; from < nodes.size(); from = Math.max(to, from + 1)) {
-      String field = nodes.get(from) instanceof Node.TermSet first ? first.field() : "";
+      if (!(nodes.get(from) instanceof Node.TermSet(String field, List<String> _))
+          || from + 1 == nodes.size()
+          || !(nodes.get(from + 1) instanceof Node.TermSet second
+              && second.field().equals(field))) {
+        merged.add(nodes.get(from));
+        to = from;
+        continue;
+      }
       Set<String> texts = new LinkedHashSet<>();
       for (to = from;
           to < nodes.size()
@@ -108,6 +115,9 @@ public final class TermPacking {
   }
 
   private static List<Node> each(List<Node> nodes) {
+    if (nodes.isEmpty()) {
+      return List.of();
+    }
     var packed = new Node[nodes.size()];
     for (int i = 0; i < packed.length; i++) {
       packed[i] = packed(nodes.get(i));

@@ -1,15 +1,15 @@
 package io.evenkeel.replication.client;
 
-import java.util.List;
-import io.evenkeel.wire.Hashes;
-import io.evenkeel.replication.ReadResult;
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Wanted;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
+import io.evenkeel.wire.Hashes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package io.evenkeel.replication.client;
 
-import java.util.Arrays;
-import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.Checkpoint;
@@ -31,6 +29,8 @@ import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Stamps;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -82,14 +82,7 @@ public final class RemoteDocuments implements DocumentClient {
     turns = new Turns(loop);
     convoys = new Convoys(writes, turns);
     reads =
-        new ReadSender(
-            loops.reads,
-            loops.asker,
-            network,
-            calls,
-            maps,
-            cache,
-            new ReadRoom(memory));
+        new ReadSender(loops.reads, loops.asker, network, calls, maps, cache, new ReadRoom(memory));
     refreshes = new RefreshSender(loop, calls, maps);
   }
 

@@ -40,6 +40,7 @@ record SearchResponse(
   // Every hit has these, so they are encoded once.
   private static final SerializedString INDEX = new SerializedString("_index");
   private static final SerializedString ID = new SerializedString("_id");
+  private static final SerializedString SCORE = new SerializedString("_score");
   private static final SerializedString SOURCE = new SerializedString("_source");
 
   /** A page of a scroll gives the first page's total, and hides the sort that breaks its ties. */
@@ -193,7 +194,8 @@ record SearchResponse(
     Listing listing = shown.listing();
     byte[] source = Objects.requireNonNull(listing.source());
     startHit(json, request, listing);
-    writeScore(json, "_score", request.shown().score(), shown.hit().score());
+    json.writeFieldName(SCORE);
+    writeScore(json, request.shown().score(), shown.hit().score());
     if (request.source().enabled()) {
       json.writeFieldName(SOURCE);
       RawJson.write(json, shown.whole() ? request.source().apply(source) : source);
@@ -281,10 +283,16 @@ record SearchResponse(
 
   static void writeScore(JsonGenerator json, String field, boolean wanted, float score)
       throws IOException {
+    json.writeFieldName(field);
+    writeScore(json, wanted, score);
+  }
+
+  private static void writeScore(JsonGenerator json, boolean wanted, float score)
+      throws IOException {
     if (!wanted || Float.isNaN(score)) {
-      json.writeNullField(field);
+      json.writeNull();
     } else {
-      json.writeNumberField(field, score);
+      json.writeNumber(score);
     }
   }
 }

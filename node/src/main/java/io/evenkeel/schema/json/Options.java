@@ -94,8 +94,8 @@ public final class Options {
   public List<String> texts(String key) {
     List<JsonNode> values = list(key);
     List<String> texts = new ArrayList<>(values.size());
-    for (JsonNode value : values) {
-      texts.add(scalar(key, value));
+    for (int i = 0; i < values.size(); i++) {
+      texts.add(scalar(key, values.get(i)));
     }
     return texts;
   }

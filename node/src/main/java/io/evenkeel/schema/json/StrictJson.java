@@ -87,18 +87,23 @@ public final class StrictJson {
 
   private StrictJson() {}
 
-  private static JsonParser parser(byte[] json) throws IOException {
+  private static JsonParser parser(byte[] json, int from, int length) throws IOException {
     JsonFactory own = factory;
-    if (BYTES_READ.addAndGet(json.length) > BYTES_PER_FACTORY) {
+    if (BYTES_READ.addAndGet(length) > BYTES_PER_FACTORY) {
       BYTES_READ.set(0);
       factory = own.copy();
     }
-    return own.createParser(json);
+    return own.createParser(json, from, length);
   }
 
   /** Parses one object. Anything else is a 400 of type {@code errorType}. */
   public static ObjectNode object(byte[] json, String errorType) {
-    return read(() -> parser(json), false, errorType);
+    return object(json, 0, json.length, errorType);
+  }
+
+  /** The same for the bytes from one place up to another. */
+  public static ObjectNode object(byte[] json, int from, int to, String errorType) {
+    return read(() -> parser(json, from, to - from), false, errorType);
   }
 
   /**
@@ -197,7 +202,9 @@ public final class StrictJson {
       return List.of(value);
     }
     List<JsonNode> elements = new ArrayList<>(value.size());
-    value.forEach(elements::add);
+    for (int i = 0; i < value.size(); i++) {
+      elements.add(value.get(i));
+    }
     return elements;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.wire.MalformedException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,24 @@ class PlanCodecTest {
       Node packed =
           TermPacking.packed(new Node.Bool(List.of(), List.of(), List.of(a, other), List.of(), 0));
       assertThat(((Node.Bool) packed).filter()).hasSize(2);
+    }
+  }
+
+  @Test
+  void plansThatShareSomeOfTheirListsKeepTheirOwnPages() {
+    List<SortKey> changing = new ArrayList<>();
+    List<SortKey> byScore = List.of(new SortKey.Score(true));
+    List<AggPlan> facets = plan(Node.ALL, NURSE, "kind").aggs();
+    for (int round = 0; round < 3; round++) {
+      changing.add(new SortKey.Score(false));
+      for (List<SortKey> sort : List.of(byScore, changing)) {
+        for (List<AggPlan> aggs : List.of(facets, List.<AggPlan>of())) {
+          for (boolean scored : List.of(true, false)) {
+            var plan = new Plan(Node.ALL, null, sort, List.of(), round, scored, aggs);
+            assertThat(PlanCodec.decode(PlanCodec.encode(plan))).isEqualTo(plan);
+          }
+        }
+      }
     }
   }
 
