@@ -31,4 +31,4 @@ New York City's postings of 2019, repeated under new ids, each with its own desc
 | RSS, with escapes | 1.1 s | 7.3 s | 11.7 s | 323 MB |
 | `.xlsx`, with shared strings | 1.3 s | 9.7 s | 15.0 s | 26 MB |
 
-Loaded into a cluster, the 100 gave equal sources from CSV, XML, RSS and `.xlsx`. The workbooks were written by openpyxl and XlsxWriter. None from Excel or LibreOffice was tried.
+Three servers on the same two cores took the 50,000 in 55 s from XML and 40 s from `.xlsx`. The 100 gave equal sources from CSV, XML, RSS and `.xlsx`. The workbooks were written by openpyxl and XlsxWriter. None from Excel or LibreOffice was tried.

@@ -60,7 +60,8 @@ record CellFormat(Kind kind, String picture) {
     if (lower.matches(".*\\[(h+|m+|s+)\\].*")) {
       return new CellFormat(Kind.ELAPSED, "");
     }
-    if (bare.matches(".*[ydmhs].*")) {
+    // Beside a place for a digit, letters are a unit, unless that is a fraction of a second.
+    if (bare.matches(".*[ydmhs].*") && !bare.replaceAll("s[.,]0+", "s").matches(".*[0#?].*")) {
       boolean time = bare.matches("[^yd]*[hs][^yd]*");
       return new CellFormat(time ? Kind.TIME : Kind.DATE, "");
     }

@@ -93,7 +93,7 @@ final class XmlListings {
             .toList();
     if (rivals.isEmpty()) {
       throw new CommandException(
-          "The file has no element that repeats or is named like a listing; if it has one listing, name its element with --rows.");
+          "The file has no listings, since no element repeats or is named like one; if it has one, name its element with --rows.");
     }
     XmlOutline first = rivals.getFirst();
     // What repeats may be a mere part of the file's one listing, such as its places.
@@ -118,14 +118,27 @@ final class XmlListings {
     List<XmlOutline> inner =
         element.elements().stream().flatMap(child -> candidates(child).stream()).toList();
     List<XmlOutline> lists = inner.stream().filter(one -> one.repeats() && isLikely(one)).toList();
-    boolean titledJob = isNamed(element, JOB_WORDS) && hasTitle(element);
     if (element.repeats()) {
+      if (!isLikely(element)) {
+        return with(
+            element,
+            inner.stream().filter(one -> lists.contains(one) || isTitledJob(one)).toList());
+      }
       boolean holdsJobs = lists.stream().anyMatch(list -> isNamed(list, JOB_WORDS));
-      boolean sure = titledJob || (isLikely(element) && !holdsJobs);
-      return sure ? List.of(element) : with(element, lists);
+      return holdsJobs && !isTitledJob(element) ? with(element, lists) : List.of(element);
     }
-    if (titledJob) {
-      return with(element, lists.stream().filter(XmlListings::hasTitle).toList());
+    // As in <jobListing><job>, a wrapper may be named like what it holds.
+    boolean wraps =
+        !hasTitle(element)
+            && (element.elements().size() == 1 ? inner : lists)
+                .stream().anyMatch(XmlListings::isTitledJob);
+    if (wraps) {
+      return inner;
+    }
+    if (isNamed(element, JOB_WORDS)) {
+      return with(
+          element,
+          lists.stream().filter(list -> hasTitle(list) || isNamed(list, JOB_WORDS)).toList());
     }
     if (isNamed(element) && lists.isEmpty()) {
       return List.of(element);
@@ -145,6 +158,10 @@ final class XmlListings {
 
   private static boolean isLikely(XmlOutline element) {
     return isNamed(element) || hasTitle(element);
+  }
+
+  private static boolean isTitledJob(XmlOutline element) {
+    return isNamed(element, JOB_WORDS) && hasTitle(element);
   }
 
   private static boolean isNamed(XmlOutline element) {

@@ -97,6 +97,7 @@ class XmlFeedTest {
   @ValueSource(
       strings = {
         "<job>%s</job>",
+        "<jobListing><job>%s</job></jobListing>",
         "<source><title>Feed</title><job>%s</job></source>",
         "<a><meta><n>1</n></meta><b><Vacancy>%s</Vacancy></b></a>",
         "<stellen><stelle>%s</stelle></stellen>",
@@ -112,6 +113,8 @@ class XmlFeedTest {
     String parts = "<title>Cook</title><site><n>1</n></site><site><n>2</n></site>";
 
     assertThat(rows(jobs(parts))).containsExactly("1: {'title':'Cook','site':[{'n':1},{'n':2}]}");
+    assertThat(rows(jobs("<pay>1</pay><item n='1'/><item n='2'/>")))
+        .containsExactly("1: {'pay':1,'item':[{'n':1},{'n':2}]}");
     assertRefused("<a><stelle>" + parts + "</stelle></a>", "'a.stelle'", "--rows");
   }
 
@@ -122,6 +125,7 @@ class XmlFeedTest {
     String feed = "<all>" + firm + firm + "</all>";
 
     assertRefused(feed, "the 2 of 'all.firm'", "the 4 of 'all.firm.job'", "--rows");
+    assertRefused(feed.replace("<job><title>y</title></job>", ""), "the 2 of 'all.firm.job'");
     assertThat(read(feed.getBytes(UTF_8), null, "job"))
         .contains(new FileRow.Note("Note: what lies outside them is not loaded: 'all.firm.name'."))
         .filteredOn(FileRow.Listing.class::isInstance)
