@@ -311,7 +311,7 @@ public final class Publisher {
 
   private CompletableFuture<Void> review(boolean asked) {
     askedReviewWaits = askedReviewWaits && !asked;
-    CompletableFuture<?> inherited = versions.newest() == null ? inherit() : completedFuture(null);
+    CompletableFuture<?> inherited = versions.newest() == null ? inherit().thenRunAsync(this::resume, loop) : completedFuture(null);
     return sizes
         .poll()
         .thenCombine(inherited, (poll, _) -> poll)
@@ -351,6 +351,15 @@ public final class Publisher {
                             },
                             loop))
             .toList());
+  }
+
+  /** After all keepers have restarted, searches need not wait for a count, or get a partial one. */
+  private void resume() {
+    Published noted = versions.newest() == null ? numbers.readNoted() : null;
+    if (noted != null) {
+      adopt(noted);
+      recounts.mayBeOld();
+    }
   }
 
   /** Whether every listing is in the answer. An owner that is gone has some until they move. */

@@ -24,6 +24,7 @@ final class RecountSchedule {
   private Size lastCounted = lastSeen;
   private long countedAtNanos;
   private long restUntilNanos;
+  private boolean ofUnknownAge;
 
   RecountSchedule(long nowNanos) {
     restUntilNanos = nowNanos;
@@ -47,6 +48,7 @@ final class RecountSchedule {
         && (hasOutgrown(size)
             || (whole
                 && (size.listings() < SMALL_INDEX
+                    || ofUnknownAge
                     || drift >= (atRest ? DRIFT_AT_REST : DRIFT_UNDER_WRITES)
                     || nowNanos - countedAtNanos > MAX_AGE.toNanos())));
   }
@@ -66,5 +68,11 @@ final class RecountSchedule {
 
   void counted(Size size) {
     lastCounted = size;
+    ofUnknownAge = false;
+  }
+
+  /** Has the last count replaced as soon as every listing can be counted. */
+  void mayBeOld() {
+    ofUnknownAge = true;
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.wire.MalformedException;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.io.DataInputStream;
@@ -14,12 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the counts that one server publishes for one edition. A cursor names its counts by that
- * number alone, so numbers rise until all have been used. The newest is noted in a file, with a
- * digest of its counts, so that they go on from there after all keepers have restarted. Confined to
+ * number alone, so numbers rise until all have been used. The newest is noted in a file, with its
+ * counts, so that numbers and scores go on from there after all keepers have restarted. Confined to
  * a loop.
  */
 final class VersionNumbers {
   private static final Codec<TermCounts> CODEC = Codec.of(TermCounts.class);
+  private static final int HEAD_BYTES = 2 * (Long.BYTES + Integer.BYTES);
   private static final int ALL = (1 << Statistics.VERSION_BITS) - 1;
 
   /** A new root passes over the numbers that the last one may have given to routers alone. */
@@ -53,23 +55,41 @@ final class VersionNumbers {
     }
   }
 
-  /** Notes the newest version. It never syncs, since a lost note only ends some cursors. */
+  /** Notes the newest version. It never syncs, since a lost note only costs a count and cursors. */
   void note(Published newest) {
     newestNoted = newest.version();
+    byte[] counts = CODEC.encode(newest.counts());
     try (var out = Files.newOutputStream(file, StandardOpenOption.CREATE)) {
       out.write(
-          ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
-              .putLong(digest(newest.counts(), newest.version()))
+          ByteBuffer.allocate(HEAD_BYTES)
+              .putLong(digest(counts, newest.version()))
               .putInt(newest.version())
+              .putLong(newest.listings())
+              .putInt(counts.length)
               .array());
+      out.write(counts);
     } catch (IOException _) {
       // The disk is full, or the index's folder is not there.
     }
   }
 
-  private static long digest(TermCounts counts, int version) {
-    byte[] bytes = CODEC.encode(counts);
-    return Hashes.of(bytes, 0, bytes.length) + version;
+  /** The version in the file, if that is whole. An earlier release noted no counts. */
+  @Nullable Published readNoted() {
+    try (var in = new DataInputStream(Files.newInputStream(file))) {
+      long digest = in.readLong();
+      int version = in.readInt();
+      long listings = in.readLong();
+      byte[] counts = in.readNBytes(Math.max(0, in.readInt()));
+      return digest == digest(counts, version)
+          ? new Published(version, CODEC.decode(counts), listings)
+          : null;
+    } catch (IOException | MalformedException _) {
+      return null;
+    }
+  }
+
+  private static long digest(byte[] counts, int version) {
+    return Hashes.of(counts, 0, counts.length) + version;
   }
 
   private static int leap(RandomGenerator random) {
@@ -86,7 +106,7 @@ final class VersionNumbers {
     } else if (newest != null
         && Arrays.equals(CODEC.encode(counts), CODEC.encode(newest.counts()))) {
       return last;
-    } else if (noted != 0 && digest(counts, noted) == notedDigest) {
+    } else if (noted != 0 && digest(CODEC.encode(counts), noted) == notedDigest) {
       return noted;
     } else {
       // Two servers that both take themselves for the root leap differently.

@@ -3,6 +3,9 @@ package io.evenkeel.statistics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Arrays;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
@@ -217,6 +220,36 @@ class KeepersTest {
     int leap = Math.floorMod(newRouter().newest().version() - last, (1 << 24) - 1);
     assertThat(leap).isBetween(1 << 16, 1 << 19);
     assertThat(leap % Statistics.VERSION_STRIDE).isOne();
+  }
+
+  @Test
+  void afterARestartOfAllServersTheLastCountsServeUntilAllListingsCanBeCounted() {
+    restartAllWithListingsUnread();
+    assertThat(newRouter().newest().version()).isEqualTo(before);
+    assertThat(newRouter().newest().docCount("title")).isEqualTo(40);
+
+    Arrays.fill(listings, 9);
+    Arrays.fill(rebuilding, false);
+    assertThat(newRouter().newest().docCount("title")).isEqualTo(36);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8, 20, 24})
+  void notedCountsThatAreDamagedAreNotUsed(int place) throws IOException {
+    Edition edition = Edition.searched(maps.current().indexes().getFirst());
+    Path file = indexFolder(0).resolve(edition.folderName(), "statistics");
+    byte[] noted = Files.readAllBytes(file);
+    noted[place] ^= -1;
+    Files.write(file, noted);
+    restartAllWithListingsUnread();
+
+    assertThat(newRouter().newest().docCount("title")).isEqualTo(4);
+  }
+
+  private void restartAllWithListingsUnread() {
+    Arrays.fill(listings, 1);
+    Arrays.fill(rebuilding, true);
+    IntStream.range(0, SERVERS).forEach(this::boot);
   }
 
   @Test

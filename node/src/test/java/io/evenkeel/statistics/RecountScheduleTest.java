@@ -25,6 +25,14 @@ class RecountScheduleTest {
   }
 
   @Test
+  void aCountOfUnknownAgeIsReplacedOnceEveryListingCanBeCounted() {
+    recounts.mayBeOld();
+
+    assertThat(recounts.isDue(new Size(900_000, 2, false), false, false, SOON)).isFalse();
+    assertThat(recounts.isDue(new Size(1_000_000, 3, true), true, false, SOON)).isTrue();
+  }
+
+  @Test
   void anAbsentServerIsNotTakenForDeletes() {
     assertThat(recounts.isDue(new Size(900_000, 2, true), false, false, SOON)).isFalse();
     assertThat(recounts.isDue(new Size(900_000, 3, true), true, false, SOON)).isTrue();
