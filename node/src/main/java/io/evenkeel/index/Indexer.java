@@ -296,7 +296,8 @@ final class Indexer implements AutoCloseable {
       Snapshot snapshot = current.snapshot();
       boolean large = snapshot.served().count() >= KernelWarmUp.LEAST_LISTINGS;
       publisher.accept(snapshot);
-      if (large) {
+      if (large && !rehearsal.hasStarted()) {
+        startsNeeded = !isCovered();
         // A server that starts with its listings leaves its shares to others while it rehearses.
         startsCold |= !current.hasAnyReady();
         rehearsal.start(this::wake);

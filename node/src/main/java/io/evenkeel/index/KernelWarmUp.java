@@ -63,6 +63,10 @@ final class KernelWarmUp {
     }
   }
 
+  boolean hasStarted() {
+    return started;
+  }
+
   boolean isRunning() {
     return started && !ended;
   }
