@@ -1,5 +1,9 @@
 package io.evenkeel.tools.local;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import io.evenkeel.config.Lifetime;
 import io.evenkeel.launch.SettingsFolder;
 import io.evenkeel.runtime.Address;
@@ -17,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -77,9 +80,23 @@ public record NodeLaunch(
             .filter(node -> !node.folder.isRunning() && !node.folder.isKeptStopped())
             .toList();
     stopped.forEach(node -> requireFree(node.ports));
-    return stopped.stream()
-        .gather(Gatherers.mapConcurrent(atOnce, node -> node.start(settings, lifetime)))
-        .toList();
+    // Threads that the caller starts have its cores, and pass them on. Virtual ones would not.
+    try (ExecutorService threads = Executors.newFixedThreadPool(atOnce)) {
+      return stopped.stream()
+          .map(node -> CompletableFuture.supplyAsync(() -> node.start(settings, lifetime), threads))
+          .toList()
+          .stream()
+          .map(NodeLaunch::logOf)
+          .toList();
+    }
+  }
+
+  private static NodeLog logOf(CompletableFuture<NodeLog> starting) {
+    try {
+      return starting.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException failure ? failure : e;
+    }
   }
 
   private NodeLog start(SettingsFolder settings, Lifetime lifetime) {
