@@ -57,6 +57,8 @@ class OperatorSignalsIT {
           .filteredOn(server -> server.path("retired").asBoolean())
           .map(server -> server.path("name").asText() + " " + server.path("state").asText())
           .containsExactly("server-3 down");
+      assertThat(cluster.send("GET", "/metrics", "").text())
+          .contains("\nevenkeel_worst_word_ratio ", "\nevenkeel_listings ");
 
       cluster.send("POST", "/_evenkeel/lost/server-3", "").orThrow();
       cluster.local().awaitRecovery(LONG);

@@ -283,8 +283,13 @@ public final class TreeBalanceClient implements BalanceClient {
                       .sorted(Comparator.comparingDouble(i -> -counted.tally().ratio(i)))
                       .mapToInt(Integer::intValue)
                       .toArray();
+              // A retired server has no listings, so the counts are whole without it.
+              List<Integer> retired = Health.retired(maps.current());
               List<Integer> missing =
-                  Stream.concat(unheard.stream(), gathered.missing().stream()).distinct().toList();
+                  Stream.concat(unheard.stream(), gathered.missing().stream())
+                      .distinct()
+                      .filter(server -> !retired.contains(server))
+                      .toList();
               return new Survey(about, words.hashes(), counted, tracked, missing);
             });
   }

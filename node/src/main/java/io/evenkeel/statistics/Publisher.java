@@ -311,7 +311,10 @@ public final class Publisher {
 
   private CompletableFuture<Void> review(boolean asked) {
     askedReviewWaits = askedReviewWaits && !asked;
-    CompletableFuture<?> inherited = versions.newest() == null ? inherit().thenRunAsync(this::resume, loop) : completedFuture(null);
+    CompletableFuture<?> inherited =
+        versions.newest() == null
+            ? inherit().thenRunAsync(this::resume, loop)
+            : completedFuture(null);
     return sizes
         .poll()
         .thenCombine(inherited, (poll, _) -> poll)

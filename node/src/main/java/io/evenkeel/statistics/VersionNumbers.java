@@ -1,8 +1,8 @@
 package io.evenkeel.statistics;
 
-import io.evenkeel.wire.MalformedException;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
+import io.evenkeel.wire.MalformedException;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,9 +1,5 @@
 package io.evenkeel.tools.local;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
 import io.evenkeel.config.Lifetime;
 import io.evenkeel.launch.SettingsFolder;
 import io.evenkeel.runtime.Address;
@@ -21,6 +17,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /**

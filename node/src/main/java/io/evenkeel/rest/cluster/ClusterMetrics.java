@@ -74,7 +74,8 @@ public record ClusterMetrics(
                   Gauge each =
                       gauge(registry, "server_listings", "Listings that it serves", "server");
                   byServer.forEach((name, count) -> each.labelValues(name).set(count));
-                  if (byServer.size() == Coordination.members(map).size()
+                  if (byServer.size()
+                          >= Coordination.members(map).size() - Health.retired(map).size()
                       && CopyCounts.uncountedShares(map) == 0) {
                     gauge(registry, "listings", "Listings in all indexes")
                         .set(byServer.values().stream().mapToDouble(count -> count).sum());
