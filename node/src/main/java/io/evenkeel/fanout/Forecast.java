@@ -23,13 +23,16 @@ final class Forecast {
   /** A cover costs more than its owner's work, so only one owner in this many sits a frame out. */
   static final int OWNERS_PER_RELIEVED = Math.max(1, (int) Tunable.number("ownersPerRelieved", 4));
 
+  /** A server with a queue covers only if that is under this part of the owner's. */
+  private static final double SOONER = Tunable.number("coverSoonerPercent", 50) / 100;
+
   /** In nanoseconds from now. */
   final Schedule schedule = new Schedule(this::finishNanos, this::frameNanos);
 
   private final Peers peers;
   private final ScopeCutter.Cut cut;
   private final int searches;
-  private final long queueNanos;
+  private final double queueNanos;
   private final long nowNanos;
 
   /** By server, what it is about to be asked for. */
@@ -42,7 +45,7 @@ final class Forecast {
     peers = gather.peers;
     cut = gather.cut;
     searches = gather.frame.searches();
-    queueNanos = peers.timing.coverQueueNanos() * gather.stride();
+    queueNanos = (double) peers.timing.coverQueueNanos() * gather.stride();
     nowNanos = peers.loop.nowNanos();
     coming =
         starting
@@ -115,13 +118,12 @@ final class Forecast {
   private boolean relieves(
       int owner, double byNanos, Set<Address> avoided, Map<Share, Integer> standIns) {
     List<Share> own = comingTo(owner).stream().filter(share -> share.owner() == owner).toList();
+    double withinNanos = Math.max(queueNanos, byNanos * SOONER);
     List<Cover> covers =
         schedule.relieve(
             peers.map(),
             own,
-            server ->
-                isFit(server, avoided)
-                    && (byNanos == Double.MAX_VALUE || hasTime(server, queueNanos)),
+            server -> isFit(server, avoided) && hasTime(server, withinNanos),
             byNanos);
     covers.forEach(cover -> standIns.put(cover.share(), cover.server()));
     peers.get(owner).covered += covers.isEmpty() ? 0 : 1;
@@ -141,14 +143,15 @@ final class Forecast {
         .allMatch(
             share ->
                 map.serving(map.group(share.group())).stream()
-                    .anyMatch(other -> other != server && hasTime(other, lateNanos / 2)));
+                    .anyMatch(other -> other != server && hasTime(other, lateNanos * SOONER)));
   }
 
   /**
    * A cover costs more than its owner's work. So one that is not needed goes only into time that
    * would be idle, or servers with queues would lengthen each other's without end.
    */
-  private boolean hasTime(int server, long withinNanos) {
-    return schedule.finishOf(server) <= Math.max((double) withinNanos, 3 * frameNanos(server));
+  private boolean hasTime(int server, double withinNanos) {
+    return schedule.finishOf(server)
+        <= Math.max(withinNanos, 3 * searches * 1e9 / peers.medianCapacity);
   }
 }
