@@ -67,6 +67,9 @@ final class FanOutRig {
   /** The part of the servers' machines that is idle. */
   double idle = 1;
 
+  /** Each share with each server that has searched it. */
+  final Set<Cover> asked = new HashSet<>();
+
   int viewsOpened;
   int plansRun;
   int framesQueued;
@@ -228,6 +231,7 @@ final class FanOutRig {
 
   private ShareIndex.Snapshot open(int self, List<Share> shares) {
     viewsOpened++;
+    shares.forEach(share -> asked.add(new Cover(share, self)));
     covers += shares.stream().allMatch(share -> share.owner() == self) ? 0 : 1;
     secondPasses += shares.stream().anyMatch(share -> share.owner() == self) ? 0 : 1;
     return new ShareIndex.Snapshot() {

@@ -42,6 +42,8 @@ public record FoldPolicy(int deltaListings, double calmRatio, Layout layout) {
   /** However fast listings arrive, a base is folded once a third of its slots are dead. */
   private static final double LEAST_RATIO_TO_DEAD = 2;
 
+  static final int MOST_IN_SMALL_BASE = Segment.MAX_SLOTS / 4;
+
   /** A load that nobody searches lets this many small bases gather, unless they fill one. */
   private static final int MOST_GATHERED = 32;
 
@@ -127,7 +129,7 @@ public record FoldPolicy(int deltaListings, double calmRatio, Layout layout) {
       return deltas;
     }
     List<LiveSegment> small =
-        bases.stream().filter(base -> base.liveCount() <= Segment.MAX_SLOTS / 4).toList();
+        bases.stream().filter(base -> base.liveCount() <= MOST_IN_SMALL_BASE).toList();
     List<LiveSegment> all = fitting(List.of(), small, mostListings);
     // Bases that are full with fewer than these would be folded again and again.
     boolean full = all.size() < small.size() && all.size() >= 4;

@@ -40,6 +40,10 @@ final class Pager {
     residence = next;
   }
 
+  boolean isCold() {
+    return residence == Residence.ON_DISK;
+  }
+
   boolean pagesOutNewBases() {
     return residence != Residence.IN_MEMORY;
   }
@@ -69,7 +73,7 @@ final class Pager {
       retryAtNanos = nowNanos + RETRY_NANOS;
       startPagingIn(out.getFirst());
     }
-    return residence == Residence.ON_DISK ? pageOut(idle, nowNanos) : keepPagedIn(idle);
+    return residence == Residence.IN_MEMORY ? keepPagedIn(idle) : pageOut(idle, nowNanos);
   }
 
   private void startPagingIn(PagedOutBase base) {
@@ -115,6 +119,7 @@ final class Pager {
       if (held.segment() instanceof Base base
           && !(base instanceof PagedOutBase out && out.takeWanted())
           && base.isResident()
+          && (isCold() || base.size() <= FoldPolicy.MOST_IN_SMALL_BASE)
           && base.pagedOut() instanceof PagedOutBase smaller) {
         // Damage must not pass into the copy, whose checksum would then vouch for it.
         if (!base.isIntact(new Cancellation())) {

@@ -5,7 +5,7 @@ public enum Residence {
   /** Those that are paged out are paged in, one after another. */
   IN_MEMORY,
 
-  /** New bases are written only to disk, and the others stay where they are. */
+  /** New bases are written only to disk. Small ones are paged out, and large ones stay. */
   NEW_ON_DISK,
 
   /** All are paged out, but for those that searches have lately read. */

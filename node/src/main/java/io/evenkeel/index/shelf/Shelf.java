@@ -106,7 +106,7 @@ public final class Shelf implements AutoCloseable {
    */
   private boolean absorbingFailed;
 
-  /** Whether the delta is left uninverted, because listings pour in and nobody searches. */
+  /** Whether the delta is left uninverted, because nobody is expected to search it. */
   private boolean deferring;
 
   /**
@@ -257,7 +257,7 @@ public final class Shelf implements AutoCloseable {
     long slots = sealed.stream().mapToLong(held -> held.segment().size()).sum();
     rate.grow(slots - sealedSlots);
     sealedSlots = slots;
-    deferring = isLoading() || (deferring && !delta.invertSome(INVERTED_AT_ONCE));
+    deferring = isUnsearched() || (deferring && !delta.invertSome(INVERTED_AT_ONCE));
     List<FoldJob> done = folds.stream().filter(FoldJob::isDone).toList();
     for (FoldJob fold : done) {
       finish(fold);
@@ -272,7 +272,7 @@ public final class Shelf implements AutoCloseable {
     if (rate.pace() < POURING_RATE && !isLoading()) {
       if (nowNanos - openSinceNanos >= LEAST_DELTA_NANOS && sealedDeltas().isEmpty() && isDue()) {
         seal(false, nowNanos);
-      } else if (!deferring) {
+      } else if (!deferring || pager.isCold()) {
         open.backups.startIfDue(open().live(), folder, wake);
       }
     }
@@ -283,6 +283,10 @@ public final class Shelf implements AutoCloseable {
   public boolean page(Residence residence, long nowNanos) throws IOException {
     pager.set(residence);
     return pager.maintain(sealed, idle(), nowNanos);
+  }
+
+  private boolean isUnsearched() {
+    return isLoading() || pager.isCold();
   }
 
   /** Whether listings pour in and nobody searches. */
@@ -387,8 +391,9 @@ public final class Shelf implements AutoCloseable {
       int most =
           folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : FoldJob.MOST_IN_SMALL_FOLD;
       List<LiveSegment> first = deltas.stream().limit(MOST_SEALED).toList();
+      // A delta that waited for its turn in a large fold would keep its memory all the while.
       List<LiveSegment> chosen =
-          isLoading()
+          isUnsearched() || (pager.pagesOutNewBases() && !first.isEmpty())
               ? FoldPolicy.chooseInLoad(first, bases, most)
               : FoldPolicy.choose(first, bases, ratio, most);
       boolean started = startIfRoom(chosen, urgent) || startIfRoom(first, urgent);

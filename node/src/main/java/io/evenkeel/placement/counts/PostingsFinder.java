@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
+import io.evenkeel.index.segment.Uninverted;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.HeldListings;
@@ -102,7 +103,7 @@ final class PostingsFinder implements WordFinder {
         return;
       }
       boolean all = keys.contains(SteeredWords.EVERY_LISTING);
-      if (!all && !segment.isResident()) {
+      if (!all && (!segment.isResident() || segment instanceof Uninverted)) {
         complete = false;
         return;
       }

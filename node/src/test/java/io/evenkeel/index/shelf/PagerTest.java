@@ -146,6 +146,29 @@ class PagerTest {
   }
 
   @Test
+  void aLoadPagesOutTheSmallBasesThatItFinds() throws IOException {
+    residence = Residence.IN_MEMORY;
+    settle(Duration.ZERO);
+    residence = Residence.NEW_ON_DISK;
+
+    settle(Duration.ofMinutes(1));
+
+    assertThat(base().isResident()).isFalse();
+    assertThat(tokens()).isEqualTo(LISTINGS * WORDS);
+  }
+
+  @Test
+  void aColdShelfFoldsNewListingsWithoutPagingAnythingIn() throws IOException {
+    residence = Residence.ON_DISK;
+    Base first = base();
+
+    addAndFold();
+
+    assertThat(shelf.segments()).map(LiveSegment::liveCount).containsExactly(LISTINGS, LISTINGS, 0);
+    assertThat(first.isResident()).isFalse();
+  }
+
+  @Test
   void aSearchThatStillHoldsADroppedBaseCanPageItIn() throws IOException {
     Base searched = base();
     searched.retain();

@@ -3,6 +3,8 @@ package io.evenkeel.placement.counts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.segment.Segment;
+import java.util.function.Function;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.HeldListings;
 import io.evenkeel.index.delta.Delta;
@@ -240,6 +242,10 @@ abstract class CountingServer {
   }
 
   void index(CountedEdition edition) {
+    index(edition, Delta::view);
+  }
+
+  void index(CountedEdition edition, Function<Delta, Segment> view) {
     var delta = new Delta();
     for (int group = 0; group < GROUPS; group++) {
       for (Listing each : store.groups.get(group).values()) {
@@ -252,7 +258,7 @@ abstract class CountingServer {
         edition.edition(),
         new HeldListings(
             edition.indexId(),
-            List.of(LiveSegment.of(delta.view())),
+            List.of(LiveSegment.of(view.apply(delta))),
             new HashMap<>(Map.of(0, store.positions[0], 1, store.positions[1]))));
   }
 }

@@ -3,6 +3,7 @@ package io.evenkeel.placement.counts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.delta.Delta;
 import io.evenkeel.placement.counts.WordFinder.Found;
 import io.evenkeel.placement.steering.ServedWord;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -64,6 +65,13 @@ class PostingsFinderTest extends CountingServer {
   @Test
   void itCannotTellWhileTheGroupIsBeingIndexed() {
     held.values().forEach(each -> each.positions().remove(1));
+
+    assertThat(find(0, new ServedWord(self, schema.keyOf("w1")))).isNull();
+  }
+
+  @Test
+  void itCannotTellFromADeltaThatALoadHasLeftWithoutPostings() {
+    editions().forEach(edition -> index(edition, Delta::storedView));
 
     assertThat(find(0, new ServedWord(self, schema.keyOf("w1")))).isNull();
   }
