@@ -212,17 +212,17 @@ final class Attempt {
     return best;
   }
 
-  /**
-   * A cold member would have to read its disk, so it is left alone while the warm one can answer.
-   */
+  /** A cold member would have to read its disk, so it is left alone while another can answer. */
   private boolean isSpared(int server, Share share, ClusterMap map) {
     Group group = map.group(share.group());
-    if (!ColdStandby.isCold(server, group, share.owner())) {
-      return false;
-    }
-    int warm = ColdStandby.warmMember(group, share.owner());
-    Address address = peers.address(warm);
-    return map.serves(warm, group)
+    return ColdStandby.isCold(server, group, share.owner())
+        && (canAnswer(share.owner(), share, map)
+            || canAnswer(ColdStandby.warmMember(group, share.owner()), share, map));
+  }
+
+  private boolean canAnswer(int server, Share share, ClusterMap map) {
+    Address address = peers.address(server);
+    return map.serves(server, map.group(share.group()))
         && !peers.detector.isDown(address)
         && !peers.detector.isLost(address)
         && !gather.hasFailed(address, share);

@@ -276,7 +276,7 @@ final class LocalIndex implements AutoCloseable {
     for (Shelf shelf : shelves().toList()) {
       changed |= shelf.maintain(clock.nowNanos());
     }
-    // The standby that a load makes waits on disk, so that the large folds can have its memory.
+    // A load's peak is at its large folds, so what nobody searches then waits on disk.
     inLoad =
         shelves().anyMatch(Shelf::isLoading)
             || (inLoad && !searched && shelves().anyMatch(Shelf::isFolding));
@@ -304,7 +304,10 @@ final class LocalIndex implements AutoCloseable {
     if (shelves.indexOf(shelf) > STANDBY_SHELVES - COLD_SHELVES) {
       return Residence.ON_DISK;
     }
-    return inLoad && !shelf.equals(served) ? Residence.NEW_ON_DISK : Residence.IN_MEMORY;
+    if (!inLoad) {
+      return Residence.IN_MEMORY;
+    }
+    return shelf.equals(served) ? Residence.THROUGH_DISK : Residence.NEW_ON_DISK;
   }
 
   private static Stream<Segment> basesOn(Shelf shelf) {

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * Lets one of a share's two standby copies stay on disk. The member that follows the owner in its
  * group is <em>warm</em>, and covers the share. Any other is <em>cold</em>: it is asked only when
- * the warm one cannot answer, and then first reads its bases.
+ * neither of those can answer, and then first reads its bases.
  */
 public final class ColdStandby {
   /**

@@ -19,6 +19,7 @@ final class ColdCoversTest {
     OWNER_DEAD,
     OWNER_FROZEN,
     OWNER_SLOW,
+    OWNER_SLOW_AND_WARM_DEAD,
     WARM_DEAD_TOO,
     WARM_FROZEN_TOO,
     WARM_REFUSES_TOO
@@ -26,7 +27,7 @@ final class ColdCoversTest {
 
   @ParameterizedTest
   @EnumSource
-  void aColdMemberIsAskedOnlyForWhatTheWarmOneCannotAnswer(Failure failure) throws IOException {
+  void aColdMemberIsAskedOnlyForWhatNoOtherCanAnswer(Failure failure) throws IOException {
     SmallHeap.assertRuns(256, ColdCoversTest.class, failure);
   }
 
@@ -43,11 +44,12 @@ final class ColdCoversTest {
     int warm = ColdStandby.warmMember(group, owner);
     switch (failure) {
       case OWNER_FROZEN -> rig.servers.get(owner).pause();
-      case OWNER_SLOW -> rig.searchTimes.put(owner, Duration.ofMillis(200));
+      case OWNER_SLOW, OWNER_SLOW_AND_WARM_DEAD ->
+          rig.searchTimes.put(owner, Duration.ofMillis(200));
       default -> rig.servers.get(owner).crash(false);
     }
     switch (failure) {
-      case WARM_DEAD_TOO -> rig.servers.get(warm).crash(false);
+      case WARM_DEAD_TOO, OWNER_SLOW_AND_WARM_DEAD -> rig.servers.get(warm).crash(false);
       case WARM_FROZEN_TOO -> rig.servers.get(warm).pause();
       case WARM_REFUSES_TOO -> rig.guards.put(warm, (asked, _, _) -> asked != group.id());
       default -> {}

@@ -5,6 +5,7 @@ import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
 import io.evenkeel.index.base.Layout;
 import io.evenkeel.index.base.NoMemoryException;
+import io.evenkeel.index.base.PagedOutBase;
 import io.evenkeel.index.base.Seating;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
@@ -23,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** A fold on a thread of its own. Its sources go on being searched, and losing listings. */
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
@@ -66,17 +68,27 @@ final class FoldJob {
   private final boolean urgent;
   private final CompletableFuture<Fold> result = new CompletableFuture<>();
 
-  /**
-   * Starts at once. The caller must hold the sources until it is done.
-   *
-   * @param urgent whether writes may come to wait for it, so that it must not give way
-   * @param pagedOut whether the new base is to stay on disk
-   */
   FoldJob(
       List<LiveSegment> sources,
       BaseFolder folder,
       boolean urgent,
       boolean pagedOut,
+      Runnable whenDone) {
+    this(sources, folder, urgent, _ -> pagedOut, whenDone);
+  }
+
+  /**
+   * Starts at once. The caller must hold the sources until it is done.
+   *
+   * @param urgent whether writes may come to wait for it, so that it must not give way
+   * @param leavesOnDisk whether a base of so many listings is to be paged out. It is asked again at
+   *     the end
+   */
+  FoldJob(
+      List<LiveSegment> sources,
+      BaseFolder folder,
+      boolean urgent,
+      IntPredicate leavesOnDisk,
       Runnable whenDone) {
     Path file = folder.newFile();
     this.urgent = urgent;
@@ -85,7 +97,7 @@ final class FoldJob {
         .execute(
             () -> {
               try {
-                result.complete(write(file, folder.layout(), pagedOut));
+                result.complete(write(file, folder.layout(), leavesOnDisk));
               } catch (IOException | InterruptedException | RuntimeException | Error e) {
                 result.completeExceptionally(lackedRoom(e, folder) ? new NoRoomException(e) : e);
               }
@@ -106,24 +118,38 @@ final class FoldJob {
                 live -> live.segment() instanceof Base base && !base.isIntact(new Cancellation()));
   }
 
-  private Fold write(Path file, Layout layout, boolean pagedOut)
+  private Fold write(Path file, Layout layout, IntPredicate leavesOnDisk)
       throws IOException, InterruptedException {
     long needed = sources.stream().mapToLong(FoldPolicy::heapToFold).sum();
     int bytes = (int) Math.clamp(needed, LEAST_HEAP_BYTES, FoldPolicy.MOST_HEAP_BYTES);
-    int large =
-        sources.stream().mapToInt(LiveSegment::liveCount).sum() > MOST_IN_SMALL_FOLD ? 1 : 0;
+    int listings = sources.stream().mapToInt(LiveSegment::liveCount).sum();
+    int large = listings > MOST_IN_SMALL_FOLD ? 1 : 0;
     acquire(LARGE_FOLDS, large);
     try {
       acquire(HEAP_BYTES, bytes);
       HeapShare.FOLDS.add(bytes);
       try {
-        return Fold.write(sources, layout, pagedOut, file, cancellation);
+        Fold fold = Fold.write(sources, layout, leavesOnDisk.test(listings), file, cancellation);
+        if (fold.base() instanceof PagedOutBase base && !leavesOnDisk.test(listings)) {
+          pageIn(base);
+        }
+        return fold;
       } finally {
         HeapShare.FOLDS.add(-bytes);
         HEAP_BYTES.release(bytes);
       }
     } finally {
       LARGE_FOLDS.release(large);
+    }
+  }
+
+  /** Searches have begun meanwhile, and must find it in memory. */
+  private static void pageIn(PagedOutBase base) throws IOException {
+    try {
+      base.pageIn();
+    } catch (IOException e) {
+      base.discard();
+      throw e;
     }
   }
 

@@ -24,7 +24,7 @@ final class Pager {
   private static final long RETRY_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Runnable wake;
-  private Residence residence = Residence.IN_MEMORY;
+  private volatile Residence residence = Residence.IN_MEMORY;
   private CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
   private volatile boolean lacksMemory;
   private long retryAtNanos;
@@ -44,8 +44,15 @@ final class Pager {
     return residence == Residence.ON_DISK;
   }
 
-  boolean pagesOutNewBases() {
-    return residence != Residence.IN_MEMORY;
+  /** Whether its bases are to be paged out. */
+  boolean pagesOut() {
+    return residence == Residence.NEW_ON_DISK || residence == Residence.ON_DISK;
+  }
+
+  /** Whether a fold of so many listings need not give its base memory. Any thread may ask. */
+  boolean leavesOnDisk(int listings) {
+    return pagesOut()
+        || (residence == Residence.THROUGH_DISK && listings > FoldPolicy.MOST_IN_SMALL_BASE);
   }
 
   /**
@@ -67,13 +74,13 @@ final class Pager {
         throw new IOException(base.path() + " is damaged");
       }
     }
-    if (residence != Residence.IN_MEMORY || out.isEmpty()) {
+    if (pagesOut() || out.isEmpty()) {
       lacksMemory = false;
     } else if (reading.isDone() && (!lacksMemory || nowNanos - retryAtNanos >= 0)) {
       retryAtNanos = nowNanos + RETRY_NANOS;
       startPagingIn(out.getFirst());
     }
-    return residence == Residence.IN_MEMORY ? keepPagedIn(idle) : pageOut(idle, nowNanos);
+    return pagesOut() ? pageOut(idle, nowNanos) : keepPagedIn(idle);
   }
 
   private void startPagingIn(PagedOutBase base) {

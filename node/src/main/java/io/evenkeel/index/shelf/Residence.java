@@ -5,6 +5,12 @@ public enum Residence {
   /** Those that are paged out are paged in, one after another. */
   IN_MEMORY,
 
+  /**
+   * The same, but a large fold writes only to disk. So its base comes into memory once its sources
+   * have left, and a search in between would wait for that.
+   */
+  THROUGH_DISK,
+
   /** New bases are written only to disk. Small ones are paged out, and large ones stay. */
   NEW_ON_DISK,
 

@@ -393,7 +393,7 @@ public final class Shelf implements AutoCloseable {
       List<LiveSegment> first = deltas.stream().limit(MOST_SEALED).toList();
       // A delta that waited for its turn in a large fold would keep its memory all the while.
       List<LiveSegment> chosen =
-          isUnsearched() || (pager.pagesOutNewBases() && !first.isEmpty())
+          isUnsearched() || (pager.pagesOut() && !first.isEmpty())
               ? FoldPolicy.chooseInLoad(first, bases, most)
               : FoldPolicy.choose(first, bases, ratio, most);
       boolean started = startIfRoom(chosen, urgent) || startIfRoom(first, urgent);
@@ -416,7 +416,7 @@ public final class Shelf implements AutoCloseable {
       lacksMemory = true;
       return false;
     } else if (starts) {
-      folds.add(new FoldJob(sources, folder, urgent, pager.pagesOutNewBases(), wake));
+      folds.add(new FoldJob(sources, folder, urgent, pager::leavesOnDisk, wake));
     }
     return starts;
   }

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
-import io.evenkeel.index.segment.Uninverted;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.HeldListings;
@@ -16,6 +15,7 @@ import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.Uninverted;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.steering.CountedEdition;

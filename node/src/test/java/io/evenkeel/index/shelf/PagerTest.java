@@ -23,9 +23,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.AfterEach;
@@ -166,6 +168,23 @@ class PagerTest {
 
     assertThat(shelf.segments()).map(LiveSegment::liveCount).containsExactly(LISTINGS, LISTINGS, 0);
     assertThat(first.isResident()).isFalse();
+  }
+
+  @Test
+  void aFoldWhoseBaseHasComeToBeWantedPagesItInBeforeItEnds() throws IOException {
+    var asked = new AtomicInteger();
+    var job =
+        new FoldJob(
+            List.of(live()),
+            new BaseFolder(folder, Layout.LEAN),
+            false,
+            _ -> asked.getAndIncrement() == 0,
+            () -> {});
+
+    Base folded = job.await().base();
+
+    assertThat(folded).isInstanceOf(PagedOutBase.class).matches(Base::isResident);
+    folded.discard();
   }
 
   @Test
