@@ -3,8 +3,8 @@ package io.evenkeel.index;
 import java.util.stream.LongStream;
 
 /** The seeds of this package's property tests. {@code -Dseeds=N} runs more of them. */
-final class Seeds {
-  static final String SOURCE = "io.evenkeel.index.Seeds#all";
+public final class Seeds {
+  public static final String SOURCE = "io.evenkeel.index.Seeds#all";
 
   private Seeds() {}
 

@@ -49,9 +49,18 @@ final class BaseBins extends Bins {
     }
   }
 
+  @Override
+  public long bitmapFrom(int bin) {
+    return atLeast + bin * bitmapBytes;
+  }
+
+  @Override
+  public boolean isFull() {
+    return full;
+  }
+
   private void and(int bin, long flip, Slots in, Slots out) {
-    CacheFill.ifWide(atLeast + bin * bitmapBytes, in);
-    out.setAnd(in, atLeast + bin * bitmapBytes, flip);
+    out.setAnd(in, bitmapFrom(bin), flip);
   }
 
   @Override

@@ -44,7 +44,6 @@ final class BaseImpacts implements ImpactOrder {
 
   @Override
   public void match(int length, Slots in, Slots out) {
-    CacheFill.ifWide(lengths + length * bitmapBytes, in);
     out.setAnd(in, lengths + length * bitmapBytes, 0);
   }
 

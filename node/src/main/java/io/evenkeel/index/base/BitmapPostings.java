@@ -21,8 +21,12 @@ final class BitmapPostings extends BasePostings {
 
   @Override
   public void match(Slots in, Slots out) {
-    CacheFill.ifWide(words, in);
     out.setAnd(in, words, 0);
+  }
+
+  @Override
+  public long bitmap() {
+    return words;
   }
 
   @Override
@@ -65,7 +69,6 @@ final class BitmapPostings extends BasePostings {
 
   @Override
   public void addTo(long[] bitmap, Slots in) {
-    CacheFill.ifWide(words, in);
     in.addTo(bitmap, words);
   }
 }

@@ -2,7 +2,6 @@ package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Memory;
 import io.evenkeel.index.segment.Prefetch;
-import io.evenkeel.index.segment.Slots;
 
 /**
  * Brings memory into the cache ahead of a loop that will read it.
@@ -21,15 +20,5 @@ final class CacheFill {
       sum += Memory.u8(start + places[i]);
     }
     Prefetch.keep(sum);
-  }
-
-  /** Fetches a bitmap's words for a wide set. For a narrow one that gains nothing. */
-  static void ifWide(long bitmap, Slots set) {
-    for (long left = set.isWide() ? set.runs : 0; left != 0; left &= left - 1) {
-      int run = Slots.lowest(left);
-      int first = (run << 6) + Long.numberOfTrailingZeros(set.summaries[run]);
-      int end = (run << 6) + Slots.WORDS - Long.numberOfLeadingZeros(set.summaries[run]);
-      Prefetch.range(bitmap + 8L * first, bitmap + 8L * end);
-    }
   }
 }

@@ -44,6 +44,7 @@ public final class KeywordCounter {
   private final OrdinalCounts inOther = new OrdinalCounts();
   private final OrdinalCounts inKnown = new OrdinalCounts();
   private final TokenBuffer buffer = new TokenBuffer();
+  private final TokenBuffer translated = new TokenBuffer();
 
   /** The buckets are valid until the next call. */
   TermBuckets count(
@@ -58,7 +59,11 @@ public final class KeywordCounter {
         count(name, field, part, inLead, budget);
       } else if (field != null) {
         inOther.start(field.size());
-        count(name, field, part, inOther, budget);
+        if (lead != null && areFew(part, field)) {
+          addFew(field, lead, part, budget);
+        } else {
+          count(name, field, part, inOther, budget);
+        }
         translate(field, lead, strays);
       }
     }
@@ -174,15 +179,36 @@ public final class KeywordCounter {
     }
   }
 
+  /** Whether most of the matches may have keywords of their own, so that tallying saves little. */
+  private static boolean areFew(Matches.Part part, TermField field) {
+    return field.size() >= SmallFacet.MOST_CODES && part.size() < Math.min(Slots.RUN, field.size());
+  }
+
+  /** Counts in the lead the keywords whose numbers there are known, and the rest by their own. */
+  private void addFew(TermField field, TermField lead, Matches.Part part, SearchBudget budget) {
+    IntsRef keywords = field.keywords(part.slots(), 0, part.size(), buffer);
+    budget.spend(keywords.length / 4);
+    int[] own = keywords.ints;
+    int[] theirs = translated.room(keywords.length);
+    field.notes().knownNumbersIn(lead, own, keywords.length, theirs);
+    int unknown = 0;
+    for (int i = 0; i < keywords.length; i++) {
+      own[unknown] = own[i];
+      unknown += (theirs[i] - 1) >>> 31;
+    }
+    inLead.addAll(theirs, keywords.length, 1);
+    inOther.addAll(own, unknown, 1);
+  }
+
   private void translate(TermField field, @Nullable TermField lead, List<Stray> strays) {
     KeywordNotes notes = field.notes();
     for (int i = 0, size = inOther.drain(); i < size; i++) {
       int number = inOther.numbers[i];
-      int translated = lead == null ? -1 : notes.numberIn(lead, field, number);
-      if (translated >= 0) {
-        inLead.add(translated, inOther.counts[i]);
+      int theirs = lead == null ? -1 : notes.numberIn(lead, field, number);
+      if (theirs >= 0) {
+        inLead.add(theirs, inOther.counts[i]);
       } else {
-        strays.add(new Stray(field, number, -1 - translated, inOther.counts[i]));
+        strays.add(new Stray(field, number, -1 - theirs, inOther.counts[i]));
       }
     }
   }

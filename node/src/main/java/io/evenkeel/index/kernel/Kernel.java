@@ -34,9 +34,28 @@ public final class Kernel {
 
   private Kernel() {}
 
-  /** Makes the next few searches quicker, by fetching what all of them will look up. */
+  /**
+   * Makes the next few searches quicker, by fetching what those with a radius will look up. Any
+   * other reads so much that it would push the next one's lines out, so it fetches for itself.
+   */
   public static void expect(List<ShownSegment> segments, List<Plan> plans) {
-    new Lookups(plans).fetch(segments, OWN.get().scratch.buffer.lines);
+    var lookups = new Lookups();
+    for (int i = 0; i < plans.size(); i++) {
+      if (hasRadius(plans.get(i).query())) {
+        lookups.add(plans.get(i).query());
+      }
+    }
+    lookups.fetch(segments, OWN.get().scratch.buffer.lines);
+  }
+
+  static boolean hasRadius(Node query) {
+    List<Node> filters = query instanceof Node.Bool bool ? bool.filter() : List.of();
+    for (int i = 0; i < filters.size(); i++) {
+      if (filters.get(i) instanceof Node.Distance) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Writes the total, the hits and the aggregations. It is quickest with the largest first. */
@@ -97,6 +116,11 @@ public final class Kernel {
       List<ShownSegment> segments, Plan plan, @Nullable Recall recall, AnswerWriter out) {
 
     var compiler = new Compiler(scratch);
+    if (!hasRadius(plan.query())) {
+      var lookups = new Lookups();
+      lookups.add(plan.query());
+      lookups.fetch(segments, scratch.buffer.lines);
+    }
     // This comes first, since it may use a ranking of its own.
     @Nullable Found[] known = new Found[segments.size()];
     for (int i = 0; recall != null && i < known.length; i++) {

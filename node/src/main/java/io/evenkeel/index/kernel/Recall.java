@@ -166,13 +166,11 @@ final class Recall {
 
   /** The clause that gives all the scores, unless a radius leaves too little for it to matter. */
   private @Nullable Node leadOf(Node.Bool bool) {
-    if (!bool.should().isEmpty() || bool.minimumShould() > 0 || bool.must().size() > 1) {
+    if (!bool.should().isEmpty()
+        || bool.minimumShould() > 0
+        || bool.must().size() > 1
+        || Kernel.hasRadius(bool)) {
       return null;
-    }
-    for (int i = 0; i < bool.filter().size(); i++) {
-      if (bool.filter().get(i) instanceof Node.Distance) {
-        return null;
-      }
     }
     if (!bool.must().isEmpty()) {
       return bool.must().getFirst();

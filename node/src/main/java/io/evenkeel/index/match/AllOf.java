@@ -70,9 +70,16 @@ final class AllOf extends Clause {
 
   @Override
   public void match(Slots in, Slots out) {
-    required[0].match(in, out);
-    for (int i = 1; i < required.length && !out.isEmpty(); i++) {
-      required[i].match(out, out);
+    Slots left = in;
+    for (int i = 0; i < required.length && (i == 0 || !out.isEmpty()); i++, left = out) {
+      long first = i + 1 < required.length ? required[i].bitmap() : 0;
+      long second = first == 0 ? 0 : required[i + 1].bitmap();
+      if (second == 0) {
+        required[i].match(left, out);
+      } else {
+        out.setAndBoth(left, first, second);
+        i++;
+      }
     }
   }
 

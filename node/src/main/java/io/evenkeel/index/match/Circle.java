@@ -3,6 +3,7 @@ package io.evenkeel.index.match;
 import static org.apache.lucene.geo.GeoEncodingUtils.encodeLatitude;
 import static org.apache.lucene.geo.GeoEncodingUtils.encodeLongitude;
 
+import io.evenkeel.index.segment.BoxVectors;
 import io.evenkeel.index.segment.Boxes;
 import io.evenkeel.index.segment.ColumnVectors;
 import io.evenkeel.index.segment.NumberField;
@@ -14,8 +15,8 @@ import org.apache.lucene.util.SloppyMath;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A radius. Boxes and points are measured 64 at a time in floats, by the haversine of their angle
- * from its centre. Points too close to call go to Lucene's formula.
+ * A radius. Points are measured 64 at a time in floats, by the haversine of their angle from its
+ * centre, and boxes by bounds on that. Points too close to call go to Lucene's formula.
  */
 public final class Circle extends Area {
   // The margin for the root of a haversine: 4 metres, and several times the error of the floats.
@@ -32,6 +33,8 @@ public final class Circle extends Area {
   /** A point whose haversine is not below this is outside. */
   private final float outer;
 
+  private final BoxVectors.Bound nearest;
+  private final BoxVectors.Bound farthest;
   private final double latitude;
   private final double longitude;
   private final double meters;
@@ -50,18 +53,45 @@ public final class Circle extends Area {
     double margin = MARGIN + RELATIVE_MARGIN * root;
     inner = (float) (Math.max(0, root - margin) * (root - margin));
     outer = (float) ((root + margin) * (root + margin));
+    // A sine is at most its angle, and a point's cosine is on or below the tangent at the centre's.
+    double slope = Math.sin(Math.toRadians(latitude)) * Boxes.RADIANS;
+    farthest = bound(1, 1, cosine * cosine, cosine * slope, inner);
+    // For a point that is within, neither falls short by more than this allows.
+    double upStretch = angleOverSine(outer);
+    double angle = 2 * (root + margin) * upStretch;
+    double acrossStretch = angleOverSine(outer / (cosine * Math.max(0, cosine - angle)));
+    double weight = cosine / (acrossStretch * acrossStretch);
+    nearest =
+        bound(
+            -1,
+            1 / (upStretch * upStretch),
+            weight * (cosine - angle * angle / 2),
+            weight * slope,
+            outer);
+  }
+
+  /** No angle up to a right one, whose sine's square is at most that, is more times its sine. */
+  private static double angleOverSine(double squaredSine) {
+    return 1 + (Math.PI / 2 - 1) * Math.min(1, squaredSine);
+  }
+
+  /** The weights are for the squares of half-angles in radians. */
+  private BoxVectors.Bound bound(
+      int side, double up, double across, double narrowing, float limit) {
+    // Scaling the limit, and not the weights, keeps those far from the least floats.
+    double scale = Boxes.RADIANS * Boxes.RADIANS / 4;
+    return new BoxVectors.Bound(
+        north, east, side, (float) up, (float) across, (float) narrowing, (float) (limit / scale));
   }
 
   @Override
   long touched(int[] boxes, int at, long wanted) {
-    return wanted
-        & ColumnVectors.nearer(boxes, at, wanted, north, east, cosine, -1, outer, outer, surely);
+    return BoxVectors.below(nearest, boxes, at, wanted);
   }
 
   @Override
   long surrounded(int[] boxes, int at, long wanted) {
-    return wanted
-        & ColumnVectors.nearer(boxes, at, wanted, north, east, cosine, 1, inner, inner, surely);
+    return BoxVectors.below(farthest, boxes, at, wanted);
   }
 
   @Override
@@ -71,8 +101,7 @@ public final class Circle extends Area {
       angles[i + Slots.WORDS] = Boxes.east(points[from + i]);
     }
     long within =
-        ColumnVectors.nearer(angles, 0, wanted, north, east, cosine, 0, outer, inner, surely)
-            & wanted;
+        ColumnVectors.nearer(angles, wanted, north, east, cosine, outer, inner, surely) & wanted;
     for (long borderline = within & ~surely[0]; borderline != 0; borderline &= borderline - 1) {
       within ^=
           contains(points[from + Slots.lowest(borderline)]) ? 0 : Long.lowestOneBit(borderline);

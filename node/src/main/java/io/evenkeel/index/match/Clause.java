@@ -66,6 +66,11 @@ public abstract class Clause {
   /** Sets {@code out}, which may be {@code in}, to the slots of {@code in} that match. */
   public abstract void match(Slots in, Slots out);
 
+  /** The address of a bitmap of all that it matches, or 0 if there is none. */
+  long bitmap() {
+    return 0;
+  }
+
   /** Writes the scores of a batch of the slots that it matched. */
   public void score(int[] slots, int count, float[] out) {
     Arrays.fill(out, 0, count, 0);

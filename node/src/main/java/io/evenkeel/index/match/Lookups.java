@@ -6,7 +6,6 @@ import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.PackedTerms;
-import io.evenkeel.query.plan.Plan;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +22,6 @@ public final class Lookups {
   private final String[] names = new String[MOST_NODES];
   private final PackedTerms[] terms = new PackedTerms[MOST_NODES];
   private int nodes;
-
-  public Lookups(List<Plan> plans) {
-    for (int i = 0; i < plans.size(); i++) {
-      gather(plans.get(i).query());
-    }
-  }
 
   public void fetch(List<ShownSegment> segments, Lines lines) {
     @Nullable TermField[] fields = new TermField[nodes * segments.size()];
@@ -56,18 +49,19 @@ public final class Lookups {
     }
   }
 
-  private void gather(Node node) {
+  /** Notes the terms of a query. */
+  public void add(Node node) {
     switch (node) {
       case Node.Words n -> add(n.field(), n.terms());
       case Node.Bool n -> {
-        gather(n.must());
-        gather(n.filter());
-        gather(n.should());
-        gather(n.mustNot());
+        add(n.must());
+        add(n.filter());
+        add(n.should());
+        add(n.mustNot());
       }
-      case Node.DisMax n -> gather(n.choices());
-      case Node.Constant n -> gather(n.filter());
-      case Node.FunctionScore n -> gather(n.query());
+      case Node.DisMax n -> add(n.choices());
+      case Node.Constant n -> add(n.filter());
+      case Node.FunctionScore n -> add(n.query());
       case Node.Phrase n -> {
         var texts = new String[Math.min(n.words().size(), Node.Words.MOST)];
         for (int i = 0; i < texts.length; i++) {
@@ -79,9 +73,9 @@ public final class Lookups {
     }
   }
 
-  private void gather(List<Node> nodes) {
+  private void add(List<Node> nodes) {
     for (int i = 0; i < nodes.size(); i++) {
-      gather(nodes.get(i));
+      add(nodes.get(i));
     }
   }
 

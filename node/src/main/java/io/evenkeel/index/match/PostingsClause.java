@@ -18,6 +18,11 @@ final class PostingsClause extends Clause implements Occurrences {
   }
 
   @Override
+  long bitmap() {
+    return postings.bitmap();
+  }
+
+  @Override
   public void presences(int[] slots, int count, int[] out) {
     postings.presences(slots, count, out);
   }

@@ -32,7 +32,9 @@ final class RangeClause extends Clause {
       return NONE;
     }
     return AllOf.of(
-        new RangeClause(bins, from, to, slots),
+        to - from == bins.cuts().size() && bins.isFull()
+            ? ALL
+            : new RangeClause(bins, from, to, slots),
         bins.cuts().low(from) < min ? new Edge(bins, from, min, max, scratch) : ALL,
         bins.cuts().high(to - 1) > max ? new Edge(bins, to - 1, min, max, scratch) : ALL);
   }
@@ -40,6 +42,11 @@ final class RangeClause extends Clause {
   @Override
   public void match(Slots in, Slots out) {
     bins.match(from, to, in, out);
+  }
+
+  @Override
+  long bitmap() {
+    return to == bins.cuts().size() ? bins.bitmapFrom(from) : 0;
   }
 
   @Override

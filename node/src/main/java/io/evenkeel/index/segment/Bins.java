@@ -35,6 +35,12 @@ public abstract class Bins {
   /** The same for the slots that are below a bin, or have no value. */
   public abstract void matchBelow(int bin, Slots in, Slots out);
 
+  /** The address of the bitmap of the slots in a bin or a higher one. */
+  public abstract long bitmapFrom(int bin);
+
+  /** Whether every slot has a value. */
+  public abstract boolean isFull();
+
   /** Writes the value of each slot, or {@code missing}. */
   public abstract void values(int[] slots, int count, long missing, long[] out);
 

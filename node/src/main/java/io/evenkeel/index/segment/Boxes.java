@@ -14,6 +14,9 @@ public record Boxes(int[] words, int[] runs, long[] complete) {
   /** The ints of 64 boxes. */
   public static final int BLOCK = 2 * Slots.WORDS;
 
+  /** The radians in one unit of an angle. */
+  public static final double RADIANS = 2 * Math.PI / (1L << Integer.SIZE);
+
   // A reach is a float of at least 2, with five bits of its exponent and four of its fraction.
   static final int REACH_MASK = (1 << 9) - 1;
   static final int REACH_SHIFT = 19;

@@ -45,8 +45,7 @@ public final class ColumnVectors {
   private static final Class<? extends LongVector> LONG_VECTOR = LongVector.zero(LONGS).getClass();
   private static final Class<? extends IntVector> INT_VECTOR = IntVector.zero(INTS).getClass();
   private static final int QUARTER_TURN = 1 << 30;
-  private static final float RADIANS = (float) (Math.PI / 2 / QUARTER_TURN);
-  private static final int RIGHT_ANGLE = Float.floatToRawIntBits((float) (Math.PI / 2));
+  private static final float RADIANS = (float) Boxes.RADIANS;
 
   /**
    * The series of sin(x) / x in x squared, from its far end. It is a float's worth to 90 degrees.
@@ -66,21 +65,19 @@ public final class ColumnVectors {
   private ColumnVectors() {}
 
   /**
-   * A bit for each of a block of {@link Boxes} whose angle from a place has a haversine below a
-   * limit. The bits for a second limit go in {@code second[0]}.
+   * A bit for each of 64 points whose angle from a place has a haversine below a limit. The bits
+   * for a second limit go in {@code second[0]}.
    *
-   * @param wanted the boxes to measure. The bits of others may be anything
+   * @param angles their latitudes and then their longitudes, in the units of {@link Boxes}
+   * @param wanted the points to measure. The bits of others may be anything
    * @param cosine of the place's latitude
-   * @param side -1 for no more than any of a box's points has, 1 for no less, and 0 for its middle
    */
   public static long nearer(
-      int[] boxes,
-      int at,
+      int[] angles,
       long wanted,
       int north,
       int east,
       float cosine,
-      int side,
       float limit,
       float secondLimit,
       long[] second) {
@@ -89,30 +86,12 @@ public final class ColumnVectors {
     for (long left = wanted; left != 0; ) {
       int i = Slots.lowest(left) & -FLOATS.length();
       left &= -2L << (i + FLOATS.length() - 1);
-      var norths = IntVector.fromArray(INTS, boxes, at + i);
-      var easts = IntVector.fromArray(INTS, boxes, at + Slots.WORDS + i);
-      var height =
-          norths
-              .and(Boxes.REACH_MASK)
-              .lanewise(LSHL, Boxes.REACH_SHIFT)
-              .add(Boxes.LEAST_REACH)
-              .reinterpretAsFloats()
-              .mul((float) side);
-      var width =
-          easts
-              .and(Boxes.REACH_MASK)
-              .lanewise(LSHL, Boxes.REACH_SHIFT)
-              .add(Boxes.LEAST_REACH)
-              .reinterpretAsFloats()
-              .mul((float) side);
-      // Half of each difference, and the angle from the pole. Their bits are quicker to clamp.
-      var up = ((FloatVector) norths.sub(north).convert(I2F, 0)).abs().add(height).mul(RADIANS / 2);
-      var across =
-          ((FloatVector) easts.sub(east).convert(I2F, 0)).abs().add(width).mul(RADIANS / 2);
-      var down = height.sub(norths.abs().sub(QUARTER_TURN).convert(I2F, 0)).mul(RADIANS);
-      up = up.reinterpretAsInts().max(0).min(RIGHT_ANGLE).reinterpretAsFloats();
-      across = across.reinterpretAsInts().max(0).min(RIGHT_ANGLE).reinterpretAsFloats();
-      down = down.reinterpretAsInts().max(0).min(RIGHT_ANGLE).reinterpretAsFloats();
+      var norths = IntVector.fromArray(INTS, angles, i);
+      var easts = IntVector.fromArray(INTS, angles, Slots.WORDS + i);
+      // Half of each difference, and the angle from the pole.
+      var up = ((FloatVector) norths.sub(north).convert(I2F, 0)).mul(RADIANS / 2);
+      var across = ((FloatVector) easts.sub(east).convert(I2F, 0)).mul(RADIANS / 2);
+      var down = ((FloatVector) norths.abs().sub(QUARTER_TURN).convert(I2F, 0)).mul(-RADIANS);
       var upSine = FloatVector.broadcast(FLOATS, SINE[0]);
       var acrossSine = upSine;
       var downSine = upSine;

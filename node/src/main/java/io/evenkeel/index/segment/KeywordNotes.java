@@ -100,6 +100,21 @@ public final class KeywordNotes {
     return Integer.MIN_VALUE ^ known.numbers[number];
   }
 
+  /**
+   * The same for many, with each number plus one. It looks nothing up, and writes 0 for a keyword
+   * that the other field lacks or that has not been asked about.
+   */
+  @SuppressWarnings("ReferenceEquality") // A translation is into one instance of a field.
+  public void knownNumbersIn(TermField other, int[] numbersPlusOne, int count, int[] out) {
+    Translation known = translation;
+    int[] numbers = known.into == other ? known.numbers : NO_TRANSLATION.numbers;
+    for (int i = 0; i < count; i++) {
+      int number = numbersPlusOne[i] - 1;
+      int noted = number >= 0 && number < numbers.length ? numbers[number] : 0;
+      out[i] = ((noted ^ Integer.MIN_VALUE) + 1) & (noted >> 31);
+    }
+  }
+
   private static int lookUp(TermField other, TermField field, int number) {
     BytesRef keyword = field.term(number, new BytesRefBuilder());
     int found = other.find(keyword);

@@ -53,6 +53,11 @@ public abstract class Postings {
   /** Sets {@code out}, which may be {@code in}, to the slots of {@code in} that it has. */
   public abstract void match(Slots in, Slots out);
 
+  /** The address of its bitmap, or 0 if it has none. */
+  public long bitmap() {
+    return 0;
+  }
+
   /** Writes the 64 words of one of its runs, and returns their summary. */
   public abstract long read(int run, long[] words);
 

@@ -196,11 +196,11 @@ final class SlotVectors {
    * The same with a bitmap at an address. For words of {@code in} that are 0, it reads the bitmap's
    * start again, which costs neither a cache miss nor a branch.
    */
-  static long andMapped(Slots in, long bitmap, long flip, Slots out) {
+  static long andMapped(Slots in, long bitmap, long flip, long runs, Slots out) {
     long[] from = in.words;
     long[] words = out.words;
     long used = 0;
-    for (long left = in.runs; left != 0; left &= left - 1) {
+    for (long left = runs; left != 0; left &= left - 1) {
       int run = Slots.lowest(left);
       long wanted = in.summaries[run];
       long summary = 0;
@@ -217,6 +217,35 @@ final class SlotVectors {
                 .and(LongVector.fromArray(LONGS, from, at));
         both.intoArray(words, at);
         summary |= WIDE ? both.compare(NE, 0).toLong() << i : 0;
+      }
+      summary = WIDE ? summary : summary(words, run << 6);
+      out.summaries[run] = summary;
+      used |= Slots.bit(summary, run);
+    }
+    return used;
+  }
+
+  /** The same with two bitmaps. Memory brings two streams of lines almost as quickly as one. */
+  static long andBoth(Slots in, long first, long second, long runs, Slots out) {
+    long[] from = in.words;
+    long[] words = out.words;
+    long used = 0;
+    for (long left = runs; left != 0; left &= left - 1) {
+      int run = Slots.lowest(left);
+      long wanted = in.summaries[run];
+      long summary = 0;
+      for (int i = 0; i < WORDS; i += LANES) {
+        int at = (run << 6) + i;
+        long place = 8L * at & -((wanted >>> i) & ((1L << LANES) - 1)) >> 63;
+        var all =
+            LongVector.fromMemorySegment(
+                    LONGS, MEMORY, Memory.checked(first + place, 8 * LANES), nativeOrder())
+                .and(
+                    LongVector.fromMemorySegment(
+                        LONGS, MEMORY, Memory.checked(second + place, 8 * LANES), nativeOrder()))
+                .and(LongVector.fromArray(LONGS, from, at));
+        all.intoArray(words, at);
+        summary |= WIDE ? all.compare(NE, 0).toLong() << i : 0;
       }
       summary = WIDE ? summary : summary(words, run << 6);
       out.summaries[run] = summary;
