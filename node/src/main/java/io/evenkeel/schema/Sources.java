@@ -1,6 +1,5 @@
 package io.evenkeel.schema;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.schema.Schema.Checked;
 import io.evenkeel.schema.analysis.Budget;
