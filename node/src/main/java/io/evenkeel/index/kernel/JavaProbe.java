@@ -27,6 +27,7 @@ public final class JavaProbe {
       List.of(
           "delta/GridVectors",
           "segment/BoundVectors",
+          "segment/BoxVectors",
           "segment/ColumnVectors",
           "segment/LetterVectors",
           "segment/QuantizedVectors",
