@@ -11,6 +11,6 @@ Kind: wrong answer
 
 **Fix.** Servers [store when they ran](../log-timelines.md#when-the-original-has-restarted-too). An original that ran when the copy's label began keeps its log. Any other moment at which it ran beside the copy is refused, and so is a replay that would mix the two.
 
-**Open.** A copy that runs only while the original is down supplies the moments of that outage. It is [the same run as a return from a standby site](../log-timelines.md#what-no-system-can-tell), whose moments the manual promises.
+**Open.** A copy that runs only while the original is down supplies the moments of that outage. It is [the same run as a return from a standby site](../log-timelines.md#what-no-system-can-tell), whose moments the manual promises. So the restore is made, but its reply and the command name the period as given up. They used to do so only for `latest`.
 
-**Test.** `LogBesideACopyTest.anOriginalThatRestartsJustAfterACopyBeganKeepsItsLog`, `aMomentAtWhichACopyShippedUnnoticedIsRefused`, `aSnapshotThatACopyHasFinishedIsRefused` and `aLastRoundOfTheOriginalIsNotMixedWithTheCopys`. Open: `aCopyThatRanOnlyWhileItsOriginalWasDownSuppliesNoMoment`. Its twin is `aClusterThatRanOnOlderDisksMeanwhileSuppliesThoseMoments`.
+**Test.** `LogAfterOldDisksTest.soDoesAMomentInThatPeriodAndNoOther`. `LogBesideACopyTest.anOriginalThatRestartsJustAfterACopyBeganKeepsItsLog`, `aMomentAtWhichACopyShippedUnnoticedIsRefused`, `aSnapshotThatACopyHasFinishedIsRefused` and `aLastRoundOfTheOriginalIsNotMixedWithTheCopys`. Open: `aCopyThatRanOnlyWhileItsOriginalWasDownSuppliesNoMoment`. Its twin is `aClusterThatRanOnOlderDisksMeanwhileSuppliesThoseMoments`.

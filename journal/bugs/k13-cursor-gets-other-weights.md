@@ -27,6 +27,6 @@ Without that check, chance is left for a cursor of another index, one from befor
 - The counter with leaps of any length. At 512 marks a step, 128 steps equal a root's shortest leap, so an index with many mappings and one restart would be up to 36 times as likely to err.
 - A note for every mark, as for several indexes. Every search in order of score would then depend on the keepers.
 
-**Test.** `KeepersTest.eachVersionHasTheNextNumber`, `aVersionOutlivesARestartOfAllServersOnlyIfItsCountsDo` and `aNoteKeepsItsKeyWhenAnotherAsksForIt`. `CursorsTest.noMarkStandsForTwoKeptVersionsAsFieldsAreAdded` and `aMarkOfEitherLevelSaysHowToReadItAndLeavesItsScore`. `ScoreCursorsTest`.
+**Test.** `KeepersTest.eachVersionHasTheNextNumber`, `aVersionOutlivesARestartOfAllServersOnlyIfItsCountsDo` and `aNoteKeepsItsKeyWhenAnotherAsksForIt`. `CursorsTest.noMarkStandsForTwoKeptVersionsAsFieldsAreAdded` and `aMarkOfEitherLevelSaysHowToReadItAndLeavesItsScore`. `ScoreCursorsTest`. Open: `CursorsTest.noMarkOfOneIndexStandsForAVersionThatAnotherKeeps`.
 
 **Cost.** A new note takes two rounds to most keepers, where it took one to any.

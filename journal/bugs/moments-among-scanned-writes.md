@@ -11,6 +11,6 @@ Kind: other
 
 **What is left.** Within 2% of a full disk a server drops them, so that no write is refused for their sake, and their moments are refused. Each needs the versions that later writes replaced, and no bounded disk holds those through an unbounded outage. The only other course is to refuse writes because a backup is out.
 
-**Test.** `DeletedIndexLogTest.lastWritesAreShippedThoughEveryServerIsReplacedWhileNoRouterRuns`, `LogTest.asFewAreRefusedWithPagesOfTheRealSize`, `EntryHistoryTest` and `LongOutageTest`.
+**Test.** `DeletedIndexLogTest.lastWritesAreShippedThoughEveryServerIsReplacedWhileNoRouterRuns`, `LogTest.asFewAreRefusedWithPagesOfTheRealSize`, `EntryHistoryTest` and `LongOutageTest`. `LogOnFullDisksTest` shows the refusal, and has the open case.
 
 **Cost.** One change of the map every five minutes for each log. An outage can make a disk low. From feature level 16, a copy also sends the group's last one to six minutes of writes, or more if a log is behind.

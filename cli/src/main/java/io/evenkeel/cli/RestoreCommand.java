@@ -95,7 +95,7 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
     }
     for (JsonNode period : accepted.path("given_up")) {
       System.out.printf(
-          "The log began a new branch, as after a return to old disks. The cluster's writes from %s until %s may be only on the old one.%n",
+          "The log began a new branch, as after a return to old disks. The cluster's writes from %s until %s may be only on the old one. If a copy of the cluster used this repository then, they are that copy's.%n",
           period.path("from").asText("the snapshot"), period.path("until").asText());
     }
     JsonNode given = get(client, "/" + Request.escape(targets) + "/_alias");

@@ -66,7 +66,9 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
   /**
    * Where a restore takes each index.
    *
-   * @param returns for {@code latest}, the branches that have begun since the snapshot
+   * @param returns for {@code latest}, the branches that have begun since the snapshot. For a
+   *     moment, those whose disks lacked it, so that another copy of the cluster may have shipped
+   *     it
    */
   public record Found(List<Moment> moments, List<Branch> returns) {}
 
@@ -115,7 +117,11 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
                 client)
             : Replay.Goal.at(asked);
     long millis = goal.millis();
-    List<Branch> returns = latest ? heirs.laterBranches() : List.of();
+    List<Branch> returns =
+        heirs.laterBranches().stream()
+            .filter(
+                later -> latest || (later.keptMillis() < millis && millis < later.beganMillis()))
+            .toList();
     if (latest && heirs.mayBeUsedLater()) {
       throw ApiException.badRequest(
           "the cluster was put back from old disks, and may have taken writes before its log was on. Name a moment: the history that was given up ends at "

@@ -22,6 +22,7 @@ import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import io.evenkeel.testing.KnownBug;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,6 +140,26 @@ class CursorsTest {
     }
 
     assertThat(marks.size()).as("the distinct marks").isEqualTo(256_000);
+  }
+
+  /** Each index's numbers start at random, so the first may have any. The second keeps 256. */
+  @Test
+  @KnownBug(value = "k13-cursor-gets-other-weights", failsAt = "the marks that fit")
+  void noMarkOfOneIndexStandsForAVersionThatAnotherKeeps() {
+    var basis = new ScoreBasis(0, true, 0);
+    var first = new CursorWeights.Scoring(INDEX, basis);
+    var second =
+        new CursorWeights.Scoring(new IndexInfo(2, "other", INDEX.definition(), 1, 0), basis);
+
+    IntStream read =
+        IntStream.rangeClosed(1, 65_536)
+            .map(
+                version ->
+                    CursorWeights.versionOf(second, CursorWeights.mark(first, version, true)));
+
+    assertThat(read.filter(version -> version > 9000 && version <= 9256).count())
+        .as("the marks that fit")
+        .isZero();
   }
 
   @Test

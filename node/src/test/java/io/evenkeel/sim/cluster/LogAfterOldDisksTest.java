@@ -396,6 +396,31 @@ class LogAfterOldDisksTest {
   }
 
   @Test
+  void soDoesAMomentInThatPeriodAndNoOther() {
+    play(
+        run -> {
+          run.begin("1s");
+          run.pass(3);
+          long kept = run.cluster.whole.time.millis();
+          run.pass(3);
+          Runnable putBack = copyDisks(run);
+          long lost = run.add(2);
+          run.pass(3);
+          putBack.run();
+          run.pass(20);
+          long used = run.add(3);
+
+          for (long moment : List.of(kept, lost, used)) {
+            JsonNode reply = run.restore(moment).json();
+            assertThat(reply.at("/snapshot/given_up"))
+                .as("%s", reply)
+                .hasSize(moment == lost ? 1 : 0);
+            run.ok("DELETE", "/copy", "");
+          }
+        });
+  }
+
+  @Test
   void anAcceptedRollbackOfEveryServerBeginsABranchThoughTheCoordinatorsKeptTheirDisks() {
     play(
         run -> {

@@ -256,7 +256,9 @@ class LogBesideACopyTest {
               });
           run.pass(15);
 
-          if (run.restore(moments.getFirst()).status() == 200) {
+          var answer = run.restore(moments.getFirst());
+          if (answer.status() == 200) {
+            assertThat(answer.json().at("/snapshot/given_up")).as("the named periods").hasSize(1);
             assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt())
                 .as("a moment of the original's")
                 .isEqualTo(2);
