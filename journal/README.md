@@ -57,7 +57,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Storing each id's dates, and headers for moves](stamps.md)
 - [A write that is held up gives way, and one that races need not](held-up-writes.md)
 - [A late write is superseded, and nobody guesses whether its client is gone](order-of-arrival.md)
-- [A deletion needs every group, and two things about it cannot be had](deleting-an-index.md)
+- [A deletion needs every group, and gives way to any later write](deleting-an-index.md)
 - [A request is bound to its name's meanings, and changes keep their order](names-and-changes.md)
 - [Two histories of the map are never merged](forked-maps.md)
 - [`latest` is a place in the log](latest-is-a-place.md)

@@ -1,10 +1,10 @@
-# A deletion needs every group, and two things about it cannot be had
+# A deletion needs every group, and gives way to any later write
 
 ## What a client may rely on
 
 1. A deletion never erases a write that was sent after its client was answered, or gave up.
 2. A deletion that got a 429 or 503 erases nothing.
-3. A write that is sent while the deletion's client still waits may be ordered before it, as in OpenSearch.
+3. A write that comes within 10 ms of it counts as simultaneous, and may be ordered before it.
 
 The [seals](bugs/waiting-deletion-takes-later-writes.md) were written for the first. These histories were tried against them:
 
@@ -14,18 +14,18 @@ The [seals](bugs/waiting-deletion-takes-later-writes.md) were written for the fi
 | The deleting router reaches only the coordinators, and the seal does not reach the servers. Its client gives up unseen after 0.6 s, and writes. | Lost | Refused, and the write stays |
 | The client hangs up at any moment, and its router can see that | Kept | Kept |
 | The client gives up unseen after 0.5 s or more, and every group answers | Kept | Kept |
-| The client gives up unseen within 0.5 s, and its write is logged before the seal comes | Lost | Lost: [the first argument](#a-hidden-close-in-the-first-half-second) |
-| The coordinators lose their majority under a seal | Writes to that index wait, and [so did those to all others](bugs/sealed-writes-hold-up-other-indexes.md) | Only that index waits: [the second argument](#a-deletion-in-doubt) |
+| The client gives up unseen within 0.5 s, and its write is logged before the seal comes | Lost | [Kept](#a-hidden-close), but for the first 10 ms |
+| The coordinators lose their majority under a seal | Writes to that index wait, and [so did those to all others](bugs/sealed-writes-hold-up-other-indexes.md) | Only that index waits: [a deletion in doubt](#a-deletion-in-doubt) |
 | The feature level is 16 | As in `7b49efde` | The same, since its servers know no seal |
 
 ## Why the rule holds
 
-A deletion commits only while its seal is in the map. Before it is sent, each group's leader confirms that it has a map with the seal, and has logged nothing for the index since the request came, or since 0.5 s later if the seal came by then.
+A deletion commits only while its seal is in the map. Before it is sent, each group's leader confirms that it has a map with the seal, and has logged nothing for the index since the request came.
 
 - That leader logs no more for the index until the seal is lifted, and then the deletion cannot commit.
 - An earlier leader commits only entries that this one has taken. Its log's last entry counts as a write to every index.
 - A later leader, or a half of a split, comes with a later map.
-- A group is not asked if, within those 0.5 s, the map shows that all its in-sync runs were replaced or declared lost. Only a later map can start it again.
+- A group is not asked if the router's map already showed, when the request came, that all its in-sync runs were replaced or declared lost. Only a later map can start it again.
 
 So every write that a deletion erases was logged before the leaders answered. The router asks the kernel about its client's connection after that, so a close that came before such a write stops the deletion.
 
@@ -38,21 +38,40 @@ So every write that a deletion erases was logged before the leaders answered. Th
 
 Leaders used to keep the date of each write's request, which cost a calculation for every write. They now keep the time of logging, which is never earlier. It also covers a bulk that began before the deletion and is still writing.
 
-## A hidden close in the first half second
+## A hidden close
 
 Take two runs. In both, `DELETE /jobs` reaches a router, and a write to `jobs` reaches another 20 ms later and is acknowledged before any leader has heard of the deletion. The deletion's connection stays open.
 
-- In the first, the write is a feed's, and the deleting client waits. It needs a 200, or no index could be deleted, or replaced by `remove_index`, under a feed.
+- In the first, the write is a feed's, and the deleting client waits. It wants a 200.
 - In the second, the deleting client gave up after 15 ms behind a proxy, and sent the write. It needs a refusal.
 
 Every node gets the same bytes at the same times, so one of the two must fail. The write cannot be put after the deletion either: its reply may already have said `updated`, with a version of the old index.
-Making all writes wait in case a deletion is on its way only moves the line, and so does sending the seal faster. Only the length of the wait tells the runs apart, as the 10 ms do for two writes.
 
-We chose to serve the first run for 0.5 s and the second from then on. Refusing always would fail healthy clusters daily, to protect a client whose timeout is under 0.5 s. It is an assumption in the guarantees.
+We first served the first run for 0.5 s, and called the second an assumption. That only narrowed the promise. Two things remove the need for it:
 
-**A review that tried to refute this** found that it holds only if the first request must get the 200. The two runs part after a refusal, since only a client that still waits sends its request again.
-So a system could refuse every deletion that a write has passed, and let the seal stand for a second more. The second request would find no later write, and succeed. That needs no assumption.
-But every deletion or `remove_index` under a feed would then fail once, and a program that does not retry would break. With a 503, the official clients would retry, and `curl` would not. So this is a choice, and the review agrees with it. The scheme was not built or timed.
+- **The runs part after a refusal**, since only a client that still waits sends its request again. So a deletion that a write has passed gets a 503, and its seal stays for 2 s. No write can pass the second try. `curl --retry` waits 1 s.
+- **The first run can be made rare.** Requests within 10 ms of each other count as simultaneous anyway. A seal takes longer: the router confirms its map, the coordinators sync, and the map spreads. So before any of that the router *announces* the seal to the leaders, which hold the index's writes back for 0.5 s. It is the question that it asks them later, so there is no new message, and no answer rests on it.
+
+Each variant deleted 90 indexes, half by `remove_index`, in three alternating rounds that each began with a new router. The feed went through a second router. Three servers, three coordinators and both routers shared three cores of a busy machine.
+
+| Variant | Refused once, of 45 under some 300 single writes a second | Of 45 under two streams of bulks | Deletions of the first 45 that erased a write sent over 10 ms after them | Median time, by round |
+|---|---|---|---|---|
+| Takes the writes of 0.5 s, as before | 0 | 0 | 12, up to 34 ms after | 43 to 87 ms |
+| Refuses, and the seal stays | 16 | 21 | 0 | 42 to 85 ms |
+| **The same, and announces** | 5 | 1 | 0 | 48 to 86 ms |
+
+No second try was refused. Three of the last six refusals were a new router's first deletion. With the machine overloaded, the last variant was refused in 7 of 30 under single writes, and in 9 of 60 while the feed's router was new. At 10 writes a second it was refused in none of 30.
+On thousands of servers the announcement will often take over 10 ms, so the second try will be the usual one there. That was not measured.
+
+The last is the default: a refusal is seen and can be mended by a retry, and a loss is neither. The first remains as `evenkeel.deleteUnderFeeds`, for programs that cannot retry.
+
+| Not built | Why |
+|---|---|
+| Set the passing writes aside in a file | The deletion would succeed, but a get would still miss an acknowledged write, and its client has left and reads no reply. |
+| Write them again after the deletion | A reply may have said `updated`, gets would miss them meanwhile, and a successor may refuse them or not exist. |
+| Answer with a redirect, which only a waiting client follows | `curl` does not follow one unasked either, and a proxy may. |
+| Refuse only if the index was idle before | The client that gives up may itself have been writing. |
+| Drop the 10 ms too | The kernel dates arrivals by its ticks, so a client that writes and then deletes would be refused. [That case is open](bugs/deletion-takes-a-simultaneous-write.md). |
 
 ## A deletion in doubt
 

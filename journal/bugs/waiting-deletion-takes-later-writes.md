@@ -19,7 +19,7 @@ A [reindex](given-up-reindex-overwrites-later-writes.md) has the same flaw.
 **Fix.** The router puts a seal in the map's registry. Leaders that have it hold writes to the index back, and say whether a later request has written to it. The coordinators take the deletion only while that seal stands.
 [The manual](../../docs/indexes.md#deleting-an-index) has the times.
 
-**What is left.** A prompt deletion takes the writes of its first half second, [which no design can avoid](../deleting-an-index.md#a-hidden-close-in-the-first-half-second) if an index is to be deleted under a feed. At first it also [went on without a silent group](deletion-passes-a-cut-off-group.md).
+**What is left.** A deletion takes [the writes of its first 10 ms](deletion-takes-a-simultaneous-write.md). At first it also [went on without a silent group](deletion-passes-a-cut-off-group.md).
 At feature level 16 there are no seals.
 
 **Test.** `LateChangesTest.aDeletionThatWaitsTakesNoLaterWrite`, and the six that follow it.

@@ -27,6 +27,9 @@ public abstract class MapHistory implements MapSource {
   private volatile ClusterMap current = ClusterMap.EMPTY;
   private long keptChars;
 
+  /** When the newest of the versions that are no longer kept was replaced. */
+  private volatile @Nullable Long forgottenNanos;
+
   protected MapHistory(Clock clock) {
     this.clock = clock;
   }
@@ -44,6 +47,18 @@ public abstract class MapHistory implements MapSource {
     }
     Superseded kept = older.get(version);
     return kept == null || hasExpired(kept) ? null : kept.map();
+  }
+
+  @Override
+  public final synchronized @Nullable ClusterMap asOf(long nanos) {
+    ClusterMap found =
+        older.values().stream()
+            .filter(kept -> kept.atNanos() - nanos > 0)
+            .map(Superseded::map)
+            .findFirst()
+            .orElse(current);
+    Long forgotten = forgottenNanos;
+    return forgotten != null && forgotten - nanos > 0 ? null : found;
   }
 
   @Override
@@ -81,6 +96,7 @@ public abstract class MapHistory implements MapSource {
     }
     while (!older.isEmpty()
         && (keptChars > MOST_CHARS_KEPT || hasExpired(older.firstEntry().getValue()))) {
+      forgottenNanos = older.firstEntry().getValue().atNanos();
       keptChars -= older.pollFirstEntry().getValue().chars();
     }
     due.forEach(future -> future.complete(next));

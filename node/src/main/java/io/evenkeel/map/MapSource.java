@@ -18,6 +18,11 @@ public interface MapSource {
   /** That version, or null if this node does not have it yet, skipped it or no longer keeps it. */
   @Nullable ClusterMap at(long version);
 
+  /** The version that was current here at that time, or null if it is no longer kept. */
+  default @Nullable ClusterMap asOf(long nanos) {
+    return null;
+  }
+
   /** Completes with a map of that version or a later one. It never times out by itself. */
   CompletableFuture<ClusterMap> atLeast(long version);
 

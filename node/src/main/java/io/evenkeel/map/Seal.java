@@ -20,6 +20,9 @@ public record Seal(String key, List<Long> indexIds) {
   /** How long its router waits for the groups, which is as long as a write waits for a failover. */
   public static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /** How long a leader that has been asked about one holds writes back without having it. */
+  public static final Duration NOTICE = Duration.ofMillis(500);
+
   static final String KEYS = "seal/";
 
   public static Seal of(long random, List<Long> indexIds) {

@@ -359,6 +359,11 @@ public final class Coordination {
     return maps.current();
   }
 
+  /** As {@link MapSource#asOf}. */
+  public Optional<ClusterMap> mapAsOf(long nanos) {
+    return Optional.ofNullable(maps.asOf(nanos));
+  }
+
   /**
    * A map with every change that was acknowledged before this call, through any router. Fails with
    * a 503 if nobody can confirm that.

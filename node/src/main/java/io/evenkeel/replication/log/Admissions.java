@@ -1,7 +1,6 @@
 package io.evenkeel.replication.log;
 
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.Seal;
 import io.evenkeel.replication.Asked;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
@@ -26,7 +25,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -63,9 +61,7 @@ public final class Admissions {
   /** How many parts have had writes logged although room was short for them. */
   private long squeezedIn;
 
-  private Set<Long> sealed = Set.of();
-  private long sealedAsOfVersion;
-
+  private final SealedIndexes sealed = new SealedIndexes();
   private final RouterClocks clocks = new RouterClocks();
   private final KeptWrites kept = new KeptWrites();
   private final AtomicLong unreadBytes = new AtomicLong();
@@ -117,6 +113,7 @@ public final class Admissions {
     for (Part sent : attempt.parts()) {
       Leader leader = leaderFor(sent);
       if (leader != null && sent.seal() != null) {
+        sealed.expect(sent.seal(), host.now());
         Dates dates = leader.datesOf(attempt, sent, sending, leader.clockNanos());
         verdicts.add(
             host.map.version() < attempt.mapVersion()
@@ -361,11 +358,7 @@ public final class Admissions {
 
   /** Whether a seal holds it back. Its router sends it again for longer than a seal stands. */
   private boolean isSealed(Part part) {
-    if (sealedAsOfVersion != host.map.version()) {
-      sealed = Seal.indexesIn(host.map.registry());
-      sealedAsOfVersion = host.map.version();
-    }
-    return sealed.contains(part.indexId()) && !part.isBarrier();
+    return sealed.contains(part.indexId(), host.map) && !part.isBarrier();
   }
 
   private boolean hasMapping(Part part) {
@@ -535,6 +528,7 @@ public final class Admissions {
     waitlists.values().removeIf(Waitlist::isEmpty);
     kept.forgetOld(host.now());
     clocks.forgetOld(host.now());
+    sealed.forgetOld(host.now());
     while (!expiries.isEmpty()
         && host.now() - expiries.firstEntry().getValue() > Timing.ATTEMPT_MEMORY) {
       expiries.pollFirstEntry();

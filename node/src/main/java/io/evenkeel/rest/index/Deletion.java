@@ -16,7 +16,7 @@ import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -29,15 +29,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class Deletion implements AutoCloseable {
   /**
-   * A deletion that has its seal by then is <b>prompt</b>. It takes the writes that were logged
-   * within this time, or no index could be deleted under a feed.
+   * Lets a deletion take the writes of its first half second, so that it seldom needs a second try
+   * under a feed. It is off because one of those may be from the deleting client, if that has given
+   * up behind a proxy. Turn it on, on the routers, if programs delete indexes under a feed and do
+   * not retry a 503. See journal/deleting-an-index.md.
    */
-  private static final Duration PROMPT = Duration.ofMillis(500);
+  private static final Duration GRACE =
+      Duration.ofMillis(Boolean.getBoolean("evenkeel.deleteUnderFeeds") ? 500 : 0);
+
+  /** The seal of a deletion that a write has passed stays, so that none passes its next try. */
+  private static final Duration NEXT_TRY = Duration.ofSeconds(2);
 
   private final Coordination coordination;
   private final DocumentClient documents;
   private final Arrived request;
   private @Nullable Seal seal;
+  private volatile boolean announcing;
 
   Deletion(Coordination coordination, DocumentClient documents, Arrived request) {
     this.coordination = coordination;
@@ -46,8 +53,24 @@ final class Deletion implements AutoCloseable {
   }
 
   /**
-   * The command as it may be submitted, or null if it is to be planned again. Throws a 429 or a 503
-   * if it could erase a later write. Blocks.
+   * Has the leaders hold back writes to those indexes at once. A seal takes longer to reach them
+   * than the time within which two requests count as simultaneous.
+   */
+  void announce(List<Long> indexIds, Permit permit) {
+    if (!indexIds.isEmpty() && coordination.map().featureLevel() >= Seal.LEVEL) {
+      announcing = true;
+      Permit wanted = permit.and(() -> announcing ? Permit.State.HOLDS : Permit.State.ENDED);
+      var _ = documents.confirm(Seal.of(0, indexIds), arrival(0), Set.of(), wanted);
+    }
+  }
+
+  private WriteOp.Arrival arrival(long graceNanos) {
+    return new WriteOp.Arrival(request.nanos() + graceNanos, true, request.heldNanos());
+  }
+
+  /**
+   * The command as it may be submitted, or null if it is to be planned again. Throws a 503 if it
+   * could erase a later write. Blocks.
    */
   Command.@Nullable ChangeIndexes sealed(
       Command.ChangeIndexes command, Intent intent, Permit permit) {
@@ -60,11 +83,11 @@ final class Deletion implements AutoCloseable {
       }
       return command.under(seal);
     }
-    close();
+    lift();
     Seal next = Seal.of(Platform.random().nextLong(), command.deleted());
     seal = next;
     if (coordination.submit(next.set(), intent, permit).isPresent()) {
-      close();
+      lift();
       return null;
     }
     requireNoLaterWrite(next, permit);
@@ -73,34 +96,57 @@ final class Deletion implements AutoCloseable {
 
   /** A silent group may be cut off with another router, and acknowledging writes. */
   private void requireNoLaterWrite(Seal standing, Permit permit) {
-    ClusterMap map = coordination.map(); // Before the clock is read.
     long waited = Platform.nanoTime() - request.nanos() + request.heldNanos();
-    boolean prompt = waited <= PROMPT.toNanos();
-    var since =
-        new WriteOp.Arrival(
-            request.nanos() + (prompt ? PROMPT.toNanos() : 0), true, request.heldNanos());
-    var refusal = new CompletableFuture<Optional<ApiException>>();
-    Permit awaited = permit.and(() -> refusal.isDone() ? Permit.State.ENDED : Permit.State.HOLDS);
+    WriteOp.Arrival since = arrival(waited <= GRACE.toNanos() ? GRACE.toNanos() : 0);
+    var answer = new CompletableFuture<Answer>();
+    Permit awaited = permit.and(() -> answer.isDone() ? Permit.State.ENDED : Permit.State.HOLDS);
     var _ =
         documents
-            .confirm(standing, since, prompt ? stoppedGroups(map) : Set.of(), awaited)
-            .whenComplete(
-                (_, failure) ->
-                    refusal.complete(Optional.ofNullable(failure).map(Deletion::refusal)));
-    Optional<ApiException> found =
-        Platform.orElse(refusal, Optional.of(unconfirmed()), Seal.PATIENCE).join();
-    if (found.isPresent()) {
-      permit.require();
-      throw found.get();
+            .confirm(standing, since, groupsStoppedSince(since.earliestNanos()), awaited)
+            .whenComplete((_, failure) -> answer.complete(Answer.of(failure)));
+    Answer found = Platform.orElse(answer, Answer.SILENT, Seal.PATIENCE).join();
+    if (found == Answer.CONFIRMED) {
+      return;
+    }
+    permit.require();
+    if (found == Answer.SILENT) {
+      throw ApiException.blocked(
+          "some group does not answer, and may still be taking writes to the index; the deletion was not applied. Start its servers, or use declare-lost if they are gone for good");
+    }
+    seal = null;
+    var _ = Platform.after(NEXT_TRY).thenRun(() -> lift(standing));
+    throw ApiException.blocked(
+        "a later request may have written to the index, so the deletion was not applied. Send it again: writes to the index wait for the next %d s"
+            .formatted(NEXT_TRY.toSeconds()));
+  }
+
+  private enum Answer {
+    CONFIRMED,
+    PASSED,
+    SILENT;
+
+    static Answer of(@Nullable Throwable failure) {
+      if (failure == null) {
+        return CONFIRMED;
+      }
+      return failure instanceof ApiException e && e.reason().equals(WriteErrors.LATE.reason())
+          ? PASSED
+          : SILENT;
     }
   }
 
   /**
-   * Those whose in-sync runs have all been replaced or declared lost. Only a later map starts one.
+   * Those whose in-sync runs had all been replaced or declared lost by then, and are still the
+   * same. Only a later map starts one.
    */
-  private static Set<Integer> stoppedGroups(ClusterMap map) {
-    return map.groups().stream()
-        .filter(group -> group.inSync().stream().allMatch(run -> hasEnded(run, map)))
+  private Set<Integer> groupsStoppedSince(long nanos) {
+    ClusterMap now = coordination.map();
+    return coordination.mapAsOf(nanos).stream()
+        .flatMap(
+            then ->
+                then.groups().stream()
+                    .filter(group -> group.inSync().stream().allMatch(run -> hasEnded(run, then))))
+        .filter(group -> group.inSync().equals(now.group(group.id()).inSync()))
         .map(Group::id)
         .collect(Collectors.toSet());
   }
@@ -110,28 +156,27 @@ final class Deletion implements AutoCloseable {
     return server.state() == ServerInfo.State.GONE || !server.replica().equals(run);
   }
 
-  private static ApiException refusal(Throwable failure) {
-    return failure instanceof ApiException e && e.reason().equals(WriteErrors.LATE.reason())
-        ? ApiException.overloaded(
-            "the deletion was held up, and a later request may have written to the index; it was not applied")
-        : unconfirmed();
-  }
-
-  private static ApiException unconfirmed() {
-    return ApiException.blocked(
-        "some group does not answer, and may still be taking writes to the index; the deletion was not applied. Start its servers, or use declare-lost if they are gone for good");
-  }
-
   private boolean stands(Seal own) {
     return coordination.map().registry().containsKey(own.key());
   }
 
-  /** Lets writes go on, unless the deletion was made. */
-  @Override
-  public void close() {
-    if (seal != null && stands(seal)) {
-      coordination.submitUnwatched(seal.lift());
+  private void lift(Seal own) {
+    if (stands(own)) {
+      coordination.submitUnwatched(own.lift());
+    }
+  }
+
+  private void lift() {
+    if (seal != null) {
+      lift(seal);
     }
     seal = null;
+  }
+
+  /** Lets writes go on, unless the deletion was made or is to be tried again. */
+  @Override
+  public void close() {
+    announcing = false;
+    lift();
   }
 }

@@ -407,7 +407,19 @@ public final class Indexes {
       Intent intent, RestRequest request, DocumentClient documents, Consumer<CatalogChange> plan) {
     Permit permit = request.permit();
     try (var deletion = new Deletion(coordination, documents, request.arrived())) {
+      deletion.announce(deletedAsFarAsKnown(plan), permit);
       change(intent, permit, plan, command -> deletion.sealed(command, intent, permit));
+    }
+  }
+
+  /** By this router's map, which may be out of date. So a refusal is left to the real plan. */
+  private List<Long> deletedAsFarAsKnown(Consumer<CatalogChange> plan) {
+    try {
+      CatalogChange change = newChange();
+      plan.accept(change);
+      return change.command().deleted();
+    } catch (ApiException _) {
+      return List.of();
     }
   }
 

@@ -98,8 +98,8 @@ final class DeletionRun extends SeededRun {
       var connection = api.send(call, this::answered, this::goOn);
       switch (random.nextInt(3)) {
         case 0 -> world.after(cluster.upTo(Duration.ofMillis(pick(20, 2_000))), connection::hangUp);
-        // A proxy hides this close, so the client must have waited for half a second.
-        case 1 -> world.after(cluster.upTo(Duration.ofSeconds(1)).plusMillis(550), this::goOn);
+        // A proxy hides this close, and its next write must not count as simultaneous.
+        case 1 -> world.after(cluster.upTo(Duration.ofSeconds(1)).plusMillis(20), this::goOn);
         default -> {}
       }
     }

@@ -8,11 +8,13 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Seal;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -99,6 +101,103 @@ class DeletionsTest {
           assertThat(status).isIn(201, 429);
           assertThat(get("/a/_doc/later")).isEqualTo(status == 201 ? 200 : 404);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 50, 200, 400})
+  void soDoesOneWhoseCloseIsHidden(int millis) {
+    play(
+        () -> {
+          assertThat(deletePassedAfter(millis).status()).isEqualTo(503);
+          assertThat(get("/a/_doc/later")).isEqualTo(200);
+        });
+  }
+
+  @Test
+  @KnownBug(value = "deletion-takes-a-simultaneous-write", failsAt = "the later write")
+  void howeverSoonItGivesUp() {
+    play(
+        () -> {
+          // The router reads its leader's clock now, and so sends the write at once.
+          assertThat(send(1, "DELETE", "/a/_doc/later", "").get().status()).isEqualTo(404);
+          var _ = deletePassedAfter(1);
+          assertThat(get("/a/_doc/later")).as("the later write").isEqualTo(200);
+        });
+  }
+
+  /** No leader hears of the deletion until a write through another router is acknowledged. */
+  private Answer deletePassedAfter(int millis) {
+    Address router = run.cluster.routers.getFirst().address;
+    run.world.filter((from, _, _) -> from.equals(router));
+    Supplier<Answer> deletion = send(0, "DELETE", "/a", "");
+    run.world.runFor(Duration.ofMillis(millis));
+    assertThat(put(1, "/a/_doc/later")).isEqualTo(201);
+    run.world.filter((_, _, _) -> false);
+    return deletion.get();
+  }
+
+  @Test
+  void aFeedCannotPassTheNextTry() {
+    play(
+        () -> {
+          assertThat(deletePassedAfter(50).status()).isEqualTo(503);
+          feed();
+          run.pass(1);
+
+          assertThat(deleteWithoutWordTo(_ -> true).status()).isEqualTo(200);
+          assertThat(get("/a/_doc/first")).isEqualTo(404);
+        });
+  }
+
+  @Test
+  void norTheFirstWhileItsSealIsOnItsWay() {
+    play(
+        () -> {
+          feed();
+          run.pass(1);
+
+          assertThat(deleteWithoutWordTo(run.cluster.config.coordinators()::contains).status())
+              .isEqualTo(200);
+          assertThat(get("/a/_doc/first")).isEqualTo(404);
+        });
+  }
+
+  @Test
+  void writesGoOnIfNoNextTryComes() {
+    play(
+        () -> {
+          assertThat(deletePassedAfter(50).status()).isEqualTo(503);
+          long sentNanos = run.world.nowNanos();
+
+          assertThat(put(1, "/a/_doc/next")).isEqualTo(201);
+          assertThat(Duration.ofNanos(run.world.nowNanos() - sentNanos))
+              .isBetween(Duration.ofMillis(1_900), Duration.ofSeconds(3));
+        });
+  }
+
+  /** A write every 5 ms for 2 s. */
+  private void feed() {
+    for (int i = 0; i < 400; i++) {
+      String listing = "/a/_doc/" + i;
+      run.world.after(
+          Duration.ofMillis(5L * i),
+          () -> {
+            var _ = send(1, "PUT", listing, "{}");
+          });
+    }
+  }
+
+  /** For its first 100 ms, the deleting router cannot reach those nodes. */
+  private Answer deleteWithoutWordTo(Predicate<Address> nodes) {
+    Address router = run.cluster.routers.getFirst().address;
+    List<Address> others =
+        run.cluster.addresses().stream()
+            .filter(nodes)
+            .filter(each -> !each.equals(router))
+            .toList();
+    others.forEach(each -> run.world.cut(router, each));
+    run.world.after(Duration.ofMillis(100), run.world::heal);
+    return send(0, "DELETE", "/a", "").get();
   }
 
   @ParameterizedTest

@@ -224,10 +224,11 @@ class LateChangesTest {
                   "DELETE /a*,b",
                   "POST /_aliases {'actions': [{'remove_index': {'index': 'b'}}]}")) {
             String listing = "/b/_doc/" + id++;
-            assertThat(race(holdup, deletion, "PUT " + listing + " {}").status()).isEqualTo(429);
+            assertThat(race(holdup, deletion, "PUT " + listing + " {}").status()).isEqualTo(503);
 
             assertThat(send(1, "GET " + listing).get().status()).isEqualTo(200);
             assertThat(send(1, "PUT /a/_doc/1 {}").get().status()).isIn(200, 201);
+            run.pass(3); // The seal stays for a next try.
             assertThat(seals()).isEmpty();
           }
         });
@@ -279,7 +280,7 @@ class LateChangesTest {
           Runnable kill = () -> run.cluster.servers.subList(0, 2).forEach(ServerProcess::kill);
 
           assertThat(race(Holdup.CUT_OFF, "DELETE /a", kill, "PUT /a/_doc/1 {}").status())
-              .isEqualTo(429);
+              .isEqualTo(503);
           run.pass(5);
           assertThat(send(0, "DELETE /b").get().status()).isEqualTo(200);
           run.cluster.servers.forEach(ServerProcess::startIfDown);
