@@ -49,6 +49,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [The promise in a first load, and while a server fills](bulk-load-and-filling.md)
 - [Making fills and rebuilds cheap, and making them wait](yielding.md)
 - [Copies first, one budget, and ownerless tombstones](rebuilding.md)
+- [A returning server is levelled before it joins](readmission.md)
 - [A word is excused only with proof](excuses-need-proof.md)
 
 ## Writes and failures

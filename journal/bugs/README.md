@@ -473,7 +473,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [A large cluster's first load crawls](first-load-crawls.md) | Partly fixed |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Partly fixed |
-| [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | Partly fixed |
+| [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | Fixed |
 | [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Fixed |
 | [Health stopped naming a word while a server still had its higher cap](excused-word-loses-its-name-early.md) | Fixed |
 | [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |

@@ -1,9 +1,12 @@
 # A word can be above 1.3x at the instant of a server's return
 
-Status: partly fixed
+Status: fixed
 Kind: balance
 
-`verify` finds it in most long runs, and `VerifyIT` did at random: up to 2.6x in the first looks after a server is back in sync.
+`verify` found it in most long runs, and `VerifyIT` at random: up to 2.6x in the first looks after a server was back in sync.
+
+**Fix.** From feature level 17, the server [is given its listings before it joins](../readmission.md), for up to 15 s. `ReturningServerIT` and `VerifyIT.noHealthyLookIsAboveTheLimitEvenAtAServersReturn` test that.
+The rest of this page is from before the fix.
 
 ## Why some of it cannot be prevented
 

@@ -85,6 +85,11 @@ public record ClusterMap(
     return new ClusterMap(version, others, groups, indexes, pinnedWords, lineage, registry, growth);
   }
 
+  public ClusterMap withGroups(List<Group> others) {
+    return new ClusterMap(
+        version, servers, others, indexes, pinnedWords, lineage, registry, growth);
+  }
+
   /** The cluster's {@link FeatureLevel}. */
   public int featureLevel() {
     String level = registry.get(LEVEL_ENTRY);

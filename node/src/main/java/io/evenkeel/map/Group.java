@@ -1,6 +1,7 @@
 package io.evenkeel.map;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,17 @@ public record Group(
         || holders.contains(boxed)
         || owners.contains(boxed)
         || replicaOn(server) != null;
+  }
+
+  /** Whether the server is a member with a share of the listings, and is out of the in-sync set. */
+  public boolean awaits(int server) {
+    return members.contains(server) && owners.contains(server) && replicaOn(server) == null;
+  }
+
+  /** This group with one more replica in sync, in the same epoch. It is for planning only. */
+  public Group joinedBy(Replica joiner) {
+    List<Replica> more = Stream.concat(inSync.stream(), Stream.of(joiner)).toList();
+    return new Group(id, epoch, leader, members, more, holders, holdersEpoch, owners, generation);
   }
 
   /** The owners that are no longer members, whose shares are to be moved away. */

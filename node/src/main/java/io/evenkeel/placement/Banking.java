@@ -33,7 +33,7 @@ final class Banking {
   /** Empty unless this server is the root. */
   private List<Member> members = List.of();
 
-  Banking(PlacementService.Host host, Loop counting, boolean steers) {
+  Banking(PlacementService.Host host, Loop counting, ReturningServers returning, boolean steers) {
     this.host = host;
     this.counting = counting;
     loop = host.threads().loop("bank");
@@ -43,7 +43,7 @@ final class Banking {
         new Steward(
             loop,
             host.tree(),
-            host.maps(),
+            () -> returning.joined(host.maps().current()),
             host.coordinators(),
             office,
             host.withAmpleDisks(),

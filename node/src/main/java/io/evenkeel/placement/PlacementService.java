@@ -7,6 +7,7 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.map.OwnGroups;
 import io.evenkeel.map.Publications;
 import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.bank.BankMessage;
 import io.evenkeel.placement.bank.Beat;
@@ -43,6 +44,7 @@ import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
+import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,6 +58,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Collectors;
@@ -85,6 +88,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       Network network,
       Calls calls,
       Tree tree,
+      SharedWork shared,
       RecordReader records,
       ShareCounter.Holdings holdings,
       Function<Set<Integer>, CompletableFuture<Set<Integer>>> withAmpleDisks,
@@ -105,6 +109,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final CountReporter reporter;
   private final Watcher watcher;
   private final MoveDriver moves;
+  private final ReturningServers returning;
   private final Banking banking;
   private final Teller teller;
   private final Answers answers;
@@ -154,7 +159,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             () -> loads.means().words());
     writes = new WriteQueue(counting);
     shortages = new Shortages(planning);
-    banking = new Banking(host, counting, steers);
+    returning = new ReturningServers(counting, this::returningChanged);
+    banking = new Banking(host, counting, returning, steers);
     teller = new Teller(counting, banking.post(), counter.ledger(), new TellersHost());
     var tickets =
         new Tickets(
@@ -226,6 +232,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       host.network()
           .listen(
               Room.class, Runnable::run, (_, room) -> shortages.met(room.server(), room.needs()));
+      host.network()
+          .listen(Readmission.Back.class, counting, (_, back) -> returning.heard(back.run()));
       desk.serve(host.calls(), writes);
       counting.every(WAITS_LOGGED_EVERY, () -> waits.log(counter.counts()::nameOrHash));
     }
@@ -260,6 +268,35 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   @Override
   public boolean choosesAnew() {
     return steers;
+  }
+
+  @Override
+  public CompletableFuture<Void> readmit(BooleanSupplier following) {
+    return steers
+        ? Readmission.start(
+            counting,
+            host.maps(),
+            new Readmission.Parts(
+                host.server(),
+                this::announceReturn,
+                loads::isPromised,
+                () -> UncheckedWords.areLevel(host.shared(), host.maps()),
+                following))
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private void announceReturn() {
+    if (counter.exact().isDone() && teller.isFunded()) {
+      Replica run = lastMap.server(host.server()).replica();
+      returning.heard(run);
+      host.network().level().raise(Readmission.Back.LEVEL); // The map has that level.
+      reporter.tellWatchers(new Readmission.Back(run));
+    }
+  }
+
+  @Override
+  public boolean isReadmitting(Replica run) {
+    return returning.include(run);
   }
 
   @Override
@@ -393,8 +430,24 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     counting.schedule(
         Publications.namedWithin(map.servers().size()),
         () -> teller.pass(map.version(), ShareCounter.generationsIn(map)));
+    watch(map);
+  }
+
+  private void returningChanged() {
+    watch(lastMap);
+    planning.execute(moves::hurry);
+  }
+
+  private void watch(ClusterMap map) {
     List<Group> own = ownGroups.in(map);
-    Watch watch = Watch.of(map, host.server(), own, up, filling);
+    ClusterMap joined = returning.joined(map);
+    Watch watch =
+        Watch.of(
+            joined,
+            host.server(),
+            own.stream().map(group -> joined.group(group.id())).toList(),
+            up,
+            filling);
 
     if (steers) {
       reporter.mapChanged(map, watch);

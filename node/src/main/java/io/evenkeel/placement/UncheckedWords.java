@@ -36,7 +36,7 @@ public final class UncheckedWords {
   private static final int FEW_WORDS = 100;
 
   /** For the map that ends the unchecked writes to reach the leaders, and the last to land. */
-  private static final Duration LANDING = Duration.ofMillis(500);
+  static final Duration LANDING = Duration.ofMillis(500);
 
   private static final String UNCOUNTED =
       "The words have yet to be counted since a server, an index or a pin changed. They may be uneven.";
@@ -60,12 +60,19 @@ public final class UncheckedWords {
 
   /** For a router. The root counts once for all the routers that need it. */
   public static UncheckedWords askingTheRoot(SharedWork shared, MapSource maps) {
-    return new UncheckedWords(
-        () ->
-            shared
-                .askAsOf(maps.current().version(), new CountUneven(), COUNT_TIMEOUT)
-                .thenApply(root -> Optional.ofNullable(root.answer()).orElseThrow()),
-        maps);
+    return new UncheckedWords(() -> askTheRoot(shared, maps.current()), maps);
+  }
+
+  private static CompletableFuture<Balance> askTheRoot(SharedWork shared, ClusterMap map) {
+    return shared
+        .askAsOf(map.version(), new CountUneven(), COUNT_TIMEOUT)
+        .thenApply(root -> Optional.ofNullable(root.answer()).orElseThrow());
+  }
+
+  /** Has the root count the words on all servers, and tells whether they are level. */
+  static CompletableFuture<Boolean> areLevel(SharedWork shared, MapSource maps) {
+    return askTheRoot(shared, maps.current())
+        .thenApply(report -> problemIn(report, maps.current()).isEmpty());
   }
 
   /** Makes this server count for routers. */
@@ -151,6 +158,14 @@ public final class UncheckedWords {
   }
 
   private Optional<String> judge(ClusterMap map, Balance report) {
+    Optional<String> problem = problemIn(report, map);
+    if (problem.isEmpty()) {
+      foundLevel(map);
+    }
+    return problem;
+  }
+
+  private static Optional<String> problemIn(Balance report, ClusterMap map) {
     if (map.servers().stream()
         .filter(ServerInfo::live)
         .anyMatch(server -> report.missing().contains(server.name()))) {
@@ -164,7 +179,6 @@ public final class UncheckedWords {
             .map(word -> "%s in [%s]".formatted(word.word(), word.index()))
             .toList();
     if (over.isEmpty()) {
-      foundLevel(map);
       return Optional.empty();
     }
     return Optional.of(

@@ -9,8 +9,9 @@ public interface Mover {
   int MOVES_PER_CORE = 2_500;
 
   /**
-   * The servers that may be given listings now, in rising order: the members that are in sync and
-   * that every searchable map version lists as owners. Empty unless this server leads the group.
+   * The servers that may be given listings now, in rising order: the members that are in sync or
+   * being readmitted, and that every searchable map version lists as owners. Empty unless this
+   * server leads the group.
    */
   int[] candidates(int group);
 

@@ -1,9 +1,11 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.map.Replica;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +125,19 @@ public interface Placer {
 
   /** Hears, off the loop, of a live listing that a write is about to replace. */
   default void foresee(int group, Listing replaced) {}
+
+  /**
+   * Hears that this server has caught up in every group that it was out of. It joins them when this
+   * completes. {@code following} turns false when it has joined them, or has fallen behind again.
+   */
+  default CompletableFuture<Void> readmit(BooleanSupplier following) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Whether that run may be given listings though it has yet to join. */
+  default boolean isReadmitting(Replica run) {
+    return false;
+  }
 
   static int byHash(long idHash, int[] candidates) {
     return candidates[Math.floorMod(idHash, candidates.length)];

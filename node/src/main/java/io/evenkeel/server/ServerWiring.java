@@ -122,6 +122,7 @@ public final class ServerWiring implements AutoCloseable {
                 host.network,
                 host.calls,
                 tree,
+                shared,
                 host.store,
                 index.held,
                 some -> DiskReport.ample(host.calls, host.maps.current(), some),

@@ -53,7 +53,7 @@ final class Root {
         new Steward(
             node,
             tree,
-            maps,
+            maps::current,
             coordinators,
             officeOf(0),
             _ -> CompletableFuture.completedFuture(Set.of()),

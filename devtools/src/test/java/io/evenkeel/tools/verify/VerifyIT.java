@@ -2,7 +2,6 @@ package io.evenkeel.tools.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.tools.verify.history.Checker;
 import io.evenkeel.tools.verify.history.Findings;
@@ -64,7 +63,6 @@ class VerifyIT {
   }
 
   @Test
-  @KnownBug(value = "unlevel-at-a-return", failsAt = "every violation", sometimes = true)
   void noHealthyLookIsAboveTheLimitEvenAtAServersReturn() {
     assertThat(FINDINGS.violations()).as("every violation").isEmpty();
   }

@@ -110,6 +110,11 @@ public final class CountReporter {
     }
   }
 
+  /** Sends a message to all who get the reports. */
+  public void tellWatchers(Message message) {
+    watchers.forEach(watcher -> network.send(watcher, message));
+  }
+
   /** Sends a report as soon as it may. */
   public void sendSoon() {
     reports.after(LEAST_GAP_NANOS);
@@ -166,8 +171,7 @@ public final class CountReporter {
       return;
     }
     sent = counter.exact().isDone() ? report() : null;
-    var update = new Update(self, sent, counter.listings(), funded);
-    watchers.forEach(watcher -> network.send(watcher, update));
+    tellWatchers(new Update(self, sent, counter.listings(), funded));
 
     changesSent = counter.changes();
   }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
-import io.evenkeel.map.MapSource;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.bank.Bank;
@@ -33,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ public final class Steward {
 
   private final Loop loop;
   private final Tree tree;
-  private final MapSource maps;
+  private final Supplier<ClusterMap> maps;
   private final RemoteCoordinators coordinators;
   private final Office office;
   private final boolean steers;
@@ -113,7 +113,7 @@ public final class Steward {
   public Steward(
       Loop loop,
       Tree tree,
-      MapSource maps,
+      Supplier<ClusterMap> maps,
       RemoteCoordinators coordinators,
       Office office,
       Function<Set<Integer>, CompletableFuture<Set<Integer>>> withAmpleDisks,
@@ -176,7 +176,7 @@ public final class Steward {
       termIsDue = false;
       openedAtNanos = loop.nowNanos();
       wholeAtNanos = openedAtNanos;
-      bank = office.open(maps.current().version(), servers, shunned, dropped);
+      bank = office.open(maps.get().version(), servers, shunned, dropped);
       bank.onStuck(() -> reviews.sparinglyAfter(QUICK_NANOS));
     }
   }
@@ -191,7 +191,7 @@ public final class Steward {
 
   private boolean mayDrain(int server) {
     Survey survey = bank == null ? null : bank.survey();
-    ClusterMap map = maps.current();
+    ClusterMap map = maps.get();
     boolean may =
         !steers || drains.mayStart(server, map, survey == null ? null : stateOf(survey, map));
     if (!may) {
@@ -210,7 +210,7 @@ public final class Steward {
     if (current == null || reviewing) {
       return;
     }
-    ClusterMap map = maps.current();
+    ClusterMap map = maps.get();
 
     News news = current.takeNews();
     list.wanted(news, pinnedIn(map), loop.nowNanos()).forEach(current::list);
@@ -345,7 +345,7 @@ public final class Steward {
     totals.byId().forEach((server, counts) -> listings.put(server, counts[0]));
     listings.keySet().retainAll(filling);
     for (int server : fills.finished(listings, mean, worst, changing, loop.nowNanos())) {
-      var _ = coordinators.submit(new Command.Filled(maps.current().server(server).replica()));
+      var _ = coordinators.submit(new Command.Filled(maps.get().server(server).replica()));
     }
   }
 

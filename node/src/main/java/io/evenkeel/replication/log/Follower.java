@@ -95,6 +95,11 @@ public final class Follower {
     consider(append.pledge());
     wantsSearchable = append.wantsSearchable();
     rollCall = Math.max(rollCall, append.rollCall());
+    if (!member.inSync()
+        && matched >= append.committed()
+        && member.searchable() != IndexProgress.NOT_READY) {
+      member.host.reentry.caughtUp(member);
+    }
 
     if (append.wantsAnswer() && log.applied() == log.committed()) {
       reported = null;
@@ -126,6 +131,9 @@ public final class Follower {
   }
 
   private long searchable() {
+    if (!member.inSync() && member.host.reentry.holdsBack(member)) {
+      return IndexProgress.NOT_READY;
+    }
     return member.inSync() || member.writable() ? member.searchable() : member.searchableIfNeeded();
   }
 

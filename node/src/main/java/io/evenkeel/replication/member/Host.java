@@ -33,6 +33,7 @@ public final class Host {
 
   public final IndexWaits indexWaits;
   public final SlowWrites slowCommits;
+  public final Reentry reentry = new Reentry(this);
   final Rivals rivals = new Rivals(this);
 
   /** The map that this server acts on, which can trail the newest that it has. */

@@ -60,17 +60,25 @@ public final class Moves {
     return offer;
   }
 
-  /** The settled owners among the in-sync members; failing those, any of them. May be empty. */
+  /**
+   * The settled owners among the members that are in sync or being readmitted; failing those, any
+   * of them. May be empty.
+   */
   public int[] candidates() {
     Group group = member.group();
     int[] owners =
         group.members().stream()
-            .filter(server -> group.replicaOn(server) != null && group.owners().contains(server))
+            .filter(server -> group.owners().contains(server) && isPresent(server))
             .mapToInt(Integer::intValue)
             .sorted()
             .toArray();
     int[] settled = Arrays.stream(owners).filter(member.settling::ownerSettled).toArray();
     return settled.length > 0 ? settled : owners;
+  }
+
+  private boolean isPresent(int server) {
+    return member.group().replicaOn(server) != null
+        || host.parts.placer().isReadmitting(host.map.server(server).replica());
   }
 
   /** The marks for an entry that gives the server a listing, which older maps may not look for. */

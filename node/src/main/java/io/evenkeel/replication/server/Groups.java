@@ -193,6 +193,7 @@ final class Groups {
   }
 
   private void follow(ClusterMap map) {
+    host.reentry.adopt(members.keySet());
     boolean removed = false;
     for (Roles each : roles.values()) {
       Member member = each.member;

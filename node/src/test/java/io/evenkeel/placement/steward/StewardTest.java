@@ -55,7 +55,7 @@ class StewardTest {
     return new Steward(
         node,
         new Tree(node.self(), maps, node.calls()),
-        maps,
+        maps::current,
         new RemoteCoordinators(cluster, maps, node, node.calls()),
         new Office(0, node, (_, message, _) -> terms.add(((BankMessage.Open) message).term())),
         CompletableFuture::completedFuture,

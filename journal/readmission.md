@@ -1,0 +1,43 @@
+# A returning server is levelled before it joins
+
+**Problem.** A server joined its groups first, and got its listings afterwards. So for up to 5 s all nodes were healthy and [a word was above 1.3x](bugs/unlevel-at-a-return.md).
+`VerifyIT` met that at random, and `bin/try-upgrade` twice in one run, at 1.35x and 1.47x.
+
+An index that is filled while one of four servers is away is at 1.33x or more, whatever the others do. So the server must be given listings before it counts as healthy.
+
+| Way | Verdict |
+|---|---|
+| Hold writes to the promise during the outage | It bounds nothing, since the absent server's share stays empty. It was [tried](bugs/unlevel-at-a-return.md#the-attempt-on-the-rest), and bulks waited for 7 s. |
+| Give listings to the absent server, with another keeping its account | The only way that keeps words level all through an outage. But it needs a second count of every share, from the standby index, and writes would wait for balance just when a third of some groups' CPU is gone. Not built. |
+| Join all groups but one, and that one when the words are level | It needs no new message, so it would work beside old leaders. But the server would be serving while it passed for absent, and writes would go unchecked until the last moment. Rejected. |
+| **Move listings to it once it has caught up, and then join** | Chosen. |
+
+An earlier review had put the last way down as calling the server unhealthy under another name. The difference is that the server does nothing for clients meanwhile: it is in no in-sync set, answers no search, and no commit waits for it.
+But the review was right that no search gets quicker by it, since the neighbours cover until the server joins. What changes is that health and the promise now begin at the same moment.
+
+## How
+
+An owner stays one while it is out of sync, and its neighbours answer for its share. So a move to it was always safe. It was only of no use while nobody knew its counts.
+
+1. `Reentry` has the server report nothing as searchable, so that no leader pledges it. Once it has caught up in all its groups, it tells the placer.
+2. `Readmission` says so ten times a second to all who watch its counts. For 1 s after each such message, placement and the steward go by the map as it will be after the join. So claims begin, and moves and new listings go to it.
+3. When claims have gone on for 0.5 s, the root counts the words, as it does for a router that is about to turn green. If they are level, the server joins.
+
+The state is in no map. A flag there would have changed three stored formats, and an entry in the registry would count as a change of the catalogue, which forks are judged by.
+Soft state also lapses by itself if the server fails again, so that writes wait at most 1 s more for its room.
+
+## What it costs
+
+Its groups have two copies in sync for longer. So a group with fewer than two waits for nothing, the rest wait for at most 15 s, and for 1 s if another server is down or another group still needs a whole copy.
+
+| `verify`, 4 servers on 5 shared cores, load average 80 to 150 | |
+|---|--:|
+| Faults: kills, restarts, pauses, cuts and emptied disks | 10 |
+| Readmissions, s | 0.7, 2.0, 2.1, 2.2, 2.4, 2.8, 4.6, 7.4 |
+| Worst word while a server was away | 1.88x |
+| Worst of 103 healthy looks, 8 of them at a return | 1.28x |
+
+## What is left
+
+Nodes of feature level 16 do not know the message. So during the upgrade from `7b49efde` a server joins as before, and `bin/try-upgrade` from that release can still exit with 3.
+No later release can change that for the first server to restart, since all its leaders are old.
