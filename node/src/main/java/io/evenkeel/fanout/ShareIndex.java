@@ -5,6 +5,8 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What a server can search. Thread-safe. */
 public interface ShareIndex {
@@ -12,6 +14,11 @@ public interface ShareIndex {
   interface Snapshot extends AutoCloseable {
     /** The groups that were asked for and are left out. */
     List<Integer> refused();
+
+    /** Starts to read what it must have from the disk. Null if there is nothing to wait for. */
+    default @Nullable CompletableFuture<?> pageIn() {
+      return null;
+    }
 
     /** Hears which plans come next, which may make them quicker. */
     default void expect(List<Plan> plans) {}

@@ -238,6 +238,14 @@ public final class ShareServer {
     }
     long indexId = visit.ask.frame().indexId();
     HeldViews.Loan loan = views.open(indexId, visit.asOf, shares, visit.ask.hold());
+    CompletableFuture<?> pagedIn = loan.view.pageIn();
+    if (pagedIn != null) {
+      loan.close(); // The thread is free for other frames meanwhile.
+      return pagedIn.thenCompose(
+          _ ->
+              visit.desk.queue.onThread(
+                  () -> answer(visit, allowed(shares, indexId, visit.asOf), holds)));
+    }
     var stillAllowed = new ArrayList<Share>(0);
     Supplier<CompletableFuture<@Nullable Answered>> searching =
         () -> {

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.base.PagedOutBase;
 import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.kernel.Reuse;
 import io.evenkeel.index.segment.ShownSegment;
@@ -8,7 +9,9 @@ import io.evenkeel.query.result.AnswerWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some shares as of one map version and one moment, which later writes do not change. Several
@@ -52,6 +55,20 @@ public final class View implements AutoCloseable {
   /** That of the groups which it answers. */
   public List<Progress> progress() {
     return scope.progress();
+  }
+
+  /**
+   * Starts to page in what it shows, which a search would otherwise wait for. The result fails if
+   * that does, and is null if there is nothing to page in.
+   */
+  public @Nullable CompletableFuture<?> pageIn() {
+    CompletableFuture<?> all = null;
+    for (ShownSegment shown : scope.segments()) {
+      if (shown.segment() instanceof PagedOutBase base && !base.isResident()) {
+        all = all == null ? base.pageInSoon() : CompletableFuture.allOf(all, base.pageInSoon());
+      }
+    }
+    return all;
   }
 
   /**

@@ -13,6 +13,8 @@ import io.evenkeel.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A server's indexes as the fan-out sees them. */
 final class ServedShares implements ShareIndex {
@@ -25,6 +27,11 @@ final class ServedShares implements ShareIndex {
     @Override
     public List<Integer> refused() {
       return view.refused();
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> pageIn() {
+      return view.pageIn();
     }
 
     @Override

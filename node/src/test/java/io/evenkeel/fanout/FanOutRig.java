@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The real fan-out over simulated servers whose every share holds one listing, named after it. */
 final class FanOutRig {
@@ -42,6 +43,9 @@ final class FanOutRig {
 
   /** By group, what its covers' answers are held for. */
   final Map<Integer, CompletableFuture<Boolean>> clearances = new HashMap<>();
+
+  /** By server, the reading of its standby bases, without which it cannot cover. */
+  final Map<Integer, CompletableFuture<?>> pagingIn = new HashMap<>();
 
   final Map<Integer, ShareGuard> guards = new HashMap<>();
   final Set<Integer> laggingServers = new HashSet<>();
@@ -241,7 +245,14 @@ final class FanOutRig {
       }
 
       @Override
+      public @Nullable CompletableFuture<?> pageIn() {
+        CompletableFuture<?> reading = pagingIn.get(self);
+        return shares.stream().allMatch(share -> share.owner() == self) ? null : reading;
+      }
+
+      @Override
       public void search(Plan plan, AnswerWriter answer) {
+        assertThat(pageIn()).as("what the search thread would wait for").isNull();
         plansRun++;
         List<Hit> hits =
             shares.stream()

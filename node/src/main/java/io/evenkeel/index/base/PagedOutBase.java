@@ -7,14 +7,19 @@ import io.evenkeel.index.segment.Sight;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.VectorField;
+import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +30,13 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class PagedOutBase extends Base {
+  /** A search may come to wait for one of these threads, so they do not give way. */
+  private static final Executor READERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("page-in").daemon().factory());
+
   private final long heapToFold;
+  private final AtomicReference<CompletableFuture<Void>> reading =
+      new AtomicReference<>(CompletableFuture.completedFuture(null));
   private final AtomicBoolean wanted = new AtomicBoolean();
   private volatile @Nullable Base whole;
   private volatile boolean damaged;
@@ -53,6 +64,30 @@ public final class PagedOutBase extends Base {
   public Base pageIn() throws IOException {
     Base known = whole;
     return known != null ? known : read();
+  }
+
+  /** Pages it in on another thread, and fails with the {@link IOException} if that does. */
+  public CompletableFuture<Void> pageInSoon() {
+    var own = new CompletableFuture<Void>();
+    CompletableFuture<Void> current = reading.updateAndGet(last -> last.isDone() ? own : last);
+    if (current.equals(own)) {
+      retain();
+      Platform.threads(READERS).execute(() -> pageInFor(own));
+    }
+    return current;
+  }
+
+  private void pageInFor(CompletableFuture<Void> done) {
+    try {
+      try {
+        pageIn();
+      } finally {
+        release();
+      }
+      done.complete(null);
+    } catch (IOException | RuntimeException | Error e) {
+      done.completeExceptionally(e);
+    }
   }
 
   private synchronized Base read() throws IOException {

@@ -4,20 +4,13 @@ import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.base.PagedOutBase;
-import io.evenkeel.runtime.Platform;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 
 /** Brings a shelf's bases to its {@link Residence}. Confined to the shelf's thread. */
 final class Pager {
-  /** A search may come to wait for one of these threads, so they do not give way. */
-  private static final Executor READERS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("page-in").daemon().factory());
-
   /** A base that no search has wanted for one to two times this long is paged out again. */
   private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -25,7 +18,7 @@ final class Pager {
 
   private final Runnable wake;
   private volatile Residence residence = Residence.IN_MEMORY;
-  private CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> reading = CompletableFuture.completedFuture(null);
   private volatile boolean lacksMemory;
   private long retryAtNanos;
   private long sweepAtNanos;
@@ -84,23 +77,11 @@ final class Pager {
   }
 
   private void startPagingIn(PagedOutBase base) {
-    var done = new CompletableFuture<Void>();
-    reading = done;
-    base.retain();
-    Platform.threads(READERS)
-        .execute(
-            () -> {
-              try {
-                base.pageIn();
-                lacksMemory = false;
-              } catch (IOException e) {
-                lacksMemory = e instanceof NoMemoryException; // The base itself notes damage.
-              } finally {
-                base.release();
-                done.complete(null);
-                wake.run();
-              }
-            });
+    // The base itself notes damage.
+    reading =
+        base.pageInSoon()
+            .handle((_, failure) -> lacksMemory = failure instanceof NoMemoryException);
+    var _ = reading.thenRun(wake);
   }
 
   private static boolean keepPagedIn(List<Held> idle) throws IOException {

@@ -95,6 +95,14 @@ class PagerTest {
   }
 
   @Test
+  void anotherThreadCanPageItIn() {
+    ((PagedOutBase) base()).pageInSoon().join();
+
+    assertThat(base().isResident()).isTrue();
+    assertThat(tokens()).isEqualTo(LISTINGS * WORDS);
+  }
+
+  @Test
   void itKnowsWhatItsFoldWouldTake() throws IOException {
     long known = base().heapToFold();
     assertThat(base().isResident()).isFalse();

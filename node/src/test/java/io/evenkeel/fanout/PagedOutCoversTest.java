@@ -1,0 +1,51 @@
+package io.evenkeel.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A cover whose bases are on disk waits for them, but not on a search thread. */
+final class PagedOutCoversTest {
+  private static final Duration LIMIT = Duration.ofSeconds(1);
+  private static final int OWNER = 0;
+
+  private final FanOutRig rig = new FanOutRig(1, 3, 0);
+
+  @BeforeEach
+  void killTheOwner() {
+    rig.servers.get(OWNER).crash(false);
+  }
+
+  @Test
+  void itIsAnsweredOnceTheyAreInMemory() {
+    var reading = new CompletableFuture<Void>();
+    rig.pagingIn.put(1, reading);
+    rig.pagingIn.put(2, reading);
+
+    var answer = rig.begin(rig.shares());
+    assertThat(rig.world.runUntil(answer::isDone, Duration.ofMillis(500))).isFalse();
+    rig.pagingIn.clear();
+    reading.complete(null);
+
+    assertThat(rig.world.runUntil(answer::isDone, LIMIT)).isTrue();
+    rig.assertComplete(answer.join());
+  }
+
+  @Test
+  void anotherMemberCoversMeanwhile() {
+    rig.pagingIn.put(1, new CompletableFuture<>());
+
+    rig.assertComplete(rig.search(LIMIT));
+  }
+
+  @Test
+  void anotherMemberCoversIfTheyCannotBeRead() {
+    rig.pagingIn.put(1, CompletableFuture.failedFuture(new IOException("damaged")));
+
+    rig.assertComplete(rig.search(LIMIT));
+  }
+}
