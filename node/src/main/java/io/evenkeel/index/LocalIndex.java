@@ -26,7 +26,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -50,7 +49,7 @@ final class LocalIndex implements AutoCloseable {
 
   private static final int SERVED = 0;
 
-  /** Memory should have room to fold the largest base, after the index has grown by this part. */
+  /** Memory should have room for the index to grow by this part. */
   private static final int GROWTH_ONE_IN = 20;
 
   private static final long WEIGHING_NANOS = Duration.ofSeconds(10).toNanos();
@@ -81,25 +80,35 @@ final class LocalIndex implements AutoCloseable {
     Path folder = folderOf(serversFolder, edition);
     // An earlier release, if the server is taken back to it, would trust this file over the store.
     Files.deleteIfExists(folder.resolve("checkpoint"));
-    Base.requireRoomForAll(folder);
     Path parent = folder.resolve("standby");
     List<Path> paths =
         IntStream.range(0, STANDBY_SHELVES).mapToObj(i -> parent.resolve("" + i)).toList();
     deleteAllBut(parent, paths);
+    Path ofServed = folder.resolve("served");
+    Base.requireRoomForAll(
+        Stream.concat(Stream.of(ofServed), paths.stream().limit(STANDBY_SHELVES - COLD_SHELVES))
+            .toList());
     long now = clock.nowNanos();
     var standbyRate = new ChangeRate(now);
     var opened = new Shelf[1 + STANDBY_SHELVES];
     try {
-      Parallel.forEach(
-          IntStream.range(0, opened.length).boxed().toList(),
-          i ->
+      // Cold bases are checked first, in the memory that the others will have.
+      for (boolean cold : List.of(true, false)) {
+        Parallel.forEach(
+            IntStream.range(0, opened.length).filter(i -> isCold(i) == cold).boxed().toList(),
+            i -> {
               opened[i] =
                   new Shelf(
-                      i == SERVED ? folder.resolve("served") : paths.get(i - 1),
+                      i == SERVED ? ofServed : paths.get(i - 1),
                       FoldPolicy.of(i == SERVED, self + Math.max(0, i - 1)),
                       i == SERVED ? new ChangeRate(now) : standbyRate,
                       wake,
-                      now));
+                      now);
+              if (cold) {
+                opened[i].page(Residence.ON_DISK, now);
+              }
+            });
+      }
     } catch (IOException | RuntimeException e) {
       Stream.of(opened).filter(Objects::nonNull).forEach(Shelf::close);
       throw e;
@@ -285,29 +294,37 @@ final class LocalIndex implements AutoCloseable {
     }
     if (clock.nowNanos() - weighAtNanos >= 0) {
       weighAtNanos = clock.nowNanos() + WEIGHING_NANOS;
-      LongSummaryStatistics bases =
-          shelves().flatMap(LocalIndex::basesOn).mapToLong(Segment::bytes).summaryStatistics();
-      long toPageIn =
-          shelves()
-              .filter(shelf -> residenceOf(shelf) != Residence.ON_DISK)
-              .flatMap(LocalIndex::basesOn)
-              .filter(base -> !base.isResident())
-              .mapToLong(Segment::bytes)
-              .sum();
-      nearlyFull =
-          bases.getCount() > 0
-              && !Base.fits(toPageIn + bases.getMax() + bases.getSum() / GROWTH_ONE_IN);
+      nearlyFull = cannotGrow();
     }
   }
 
+  private boolean cannotGrow() {
+    long needed = 0;
+    long toFoldCold = 0;
+    for (Shelf shelf : shelves) {
+      for (Segment base : basesOn(shelf).toList()) {
+        if (residenceOf(shelf) == Residence.ON_DISK) {
+          toFoldCold = Math.max(toFoldCold, base.isResident() ? 0 : base.bytes());
+        } else {
+          needed += base.bytes() / GROWTH_ONE_IN + (base.isResident() ? 0 : base.bytes());
+        }
+      }
+    }
+    return needed + toFoldCold > 0 && !Base.fits(needed + toFoldCold);
+  }
+
   private Residence residenceOf(Shelf shelf) {
-    if (shelves.indexOf(shelf) > STANDBY_SHELVES - COLD_SHELVES) {
+    if (isCold(shelves.indexOf(shelf))) {
       return Residence.ON_DISK;
     }
     if (!inLoad) {
       return Residence.IN_MEMORY;
     }
     return shelf.equals(served) ? Residence.THROUGH_DISK : Residence.NEW_ON_DISK;
+  }
+
+  private static boolean isCold(int shelf) {
+    return shelf > STANDBY_SHELVES - COLD_SHELVES;
   }
 
   private static Stream<Segment> basesOn(Shelf shelf) {

@@ -7,13 +7,15 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 
 /**
- * How much more memory the process can take, and still leave a <em>reserve</em> on its machine and
- * in each of its control groups. Cached files count as free. Thread-safe.
+ * How much more memory the process can take, and still leave a <em>reserve</em> on its machine, in
+ * each of its control groups and within its own limit. Cached files count as free. Thread-safe.
  *
  * @param root the folder that has {@code proc} and {@code sys}
+ * @param limitBytes for a process that shares its machine and has no control group, or 0
  */
-public record SpareMemory(Path root) {
-  public static final SpareMemory OF_PROCESS = new SpareMemory(Path.of("/"));
+public record SpareMemory(Path root, long limitBytes) {
+  public static final SpareMemory OF_PROCESS =
+      new SpareMemory(Path.of("/"), Long.getLong("evenkeel.memoryMiB", 0) << 20);
 
   private static final long LEAST_RESERVE_BYTES =
       Long.getLong("evenkeel.memoryReserveMiB", 256) << 20;
@@ -32,6 +34,10 @@ public record SpareMemory(Path root) {
   private static final Layout V2 =
       new Layout("sys/fs/cgroup", List.of("memory.max", "memory.high"), "memory.current", "");
 
+  public SpareMemory(Path root) {
+    this(root, 0);
+  }
+
   /** With a reserve of a tenth, or more. It is negative once some of a reserve is in use. */
   public long bytes() {
     return bytes(total -> Math.max(LEAST_RESERVE_BYTES, total / 10));
@@ -47,6 +53,10 @@ public record SpareMemory(Path root) {
     long spare =
         (number(machine, "MemAvailable:") << 10)
             - reserveOf.applyAsLong(number(machine, "MemTotal:") << 10);
+    if (limitBytes > 0) {
+      long used = number(lines(root.resolve("proc/self/status")), "RssAnon:") << 10;
+      spare = Math.min(spare, limitBytes - used - reserveOf.applyAsLong(limitBytes));
+    }
     for (String line : lines(root.resolve("proc/self/cgroup"))) {
       String[] parts = line.split(":", 3);
       if (parts[1].isEmpty() || parts[1].equals("memory")) {

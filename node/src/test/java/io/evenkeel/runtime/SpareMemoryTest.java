@@ -43,6 +43,13 @@ class SpareMemoryTest {
   }
 
   @Test
+  void aProcessMayHaveALimitOfItsOwn() throws IOException {
+    write("proc/self/status", "VmRSS:  1100000 kB\nRssAnon:  1048576 kB");
+
+    assertThat(new SpareMemory(root, 2L << 30).lastBytes()).isEqualTo((1024 - 256) << 20);
+  }
+
+  @Test
   void theLastBytesLeaveTheSameReserveOnAnyMachine() {
     assertThat(new SpareMemory(root).lastBytes()).isEqualTo((12_000_000L << 10) - (256 << 20));
   }

@@ -115,13 +115,18 @@ public sealed class Base extends Segment permits PagedOutBase {
     return room.maps() || room.has(bytes, 0);
   }
 
-  /** Throws unless memory has room to open all the bases below a folder, without reading them. */
-  public static void requireRoomForAll(Path folder) throws IOException {
-    try (Stream<Path> files = Files.walk(Files.createDirectories(folder))) {
-      long bytes = files.filter(Files::isRegularFile).mapToLong(Base::bytesToOpen).sum();
-      if (bytes > 0 && !fits(bytes)) {
-        throw new NoMemoryException(bytes);
+  /** Throws unless memory has room to open all the bases in some folders, without reading them. */
+  public static void requireRoomForAll(List<Path> folders) throws IOException {
+    long bytes = 0;
+    for (Path folder : folders) {
+      if (Files.isDirectory(folder)) {
+        try (Stream<Path> files = Files.list(folder)) {
+          bytes += files.filter(Files::isRegularFile).mapToLong(Base::bytesToOpen).sum();
+        }
       }
+    }
+    if (bytes > 0 && !fits(bytes)) {
+      throw new NoMemoryException(bytes);
     }
   }
 

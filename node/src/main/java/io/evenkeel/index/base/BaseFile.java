@@ -202,6 +202,10 @@ final class BaseFile {
     return memory.byteSize();
   }
 
+  long bytesInMemory() {
+    return bytes() - tailAt;
+  }
+
   byte[] table() {
     long end = bytes() - Footer.BYTES;
     long start = Memory.i64(address() + end);

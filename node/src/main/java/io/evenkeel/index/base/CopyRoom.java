@@ -112,8 +112,8 @@ final class CopyRoom {
     }
   }
 
-  private long copiedBytes() {
-    return files.stream().filter(BaseFile::isCopied).mapToLong(BaseFile::bytes).sum();
+  long copiedBytes() {
+    return files.stream().filter(BaseFile::isCopied).mapToLong(BaseFile::bytesInMemory).sum();
   }
 
   private List<BaseFile> smallestFirst(boolean copied) {

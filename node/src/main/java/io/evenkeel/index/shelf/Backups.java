@@ -30,7 +30,7 @@ final class Backups {
       List<LiveSegment> rest = List.of(delta.from(writtenSlots));
       if (rest.getFirst().liveCount() > 0
           && folder.hasRoomToFold(rest)
-          && BaseFolder.hasMemoryToFold(rest)) {
+          && BaseFolder.fitsBeside(rest)) {
         running = new FoldJob(rest, folder, /* urgent= */ false, /* pagedOut= */ true, whenDone);
         startedSlots = delta.segment().size();
       }

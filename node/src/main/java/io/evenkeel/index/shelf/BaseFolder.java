@@ -5,6 +5,7 @@ import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Layout;
 import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Segment;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Parallel;
 import io.evenkeel.runtime.Platform;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 final class BaseFolder {
   private static final Logger LOG = LoggerFactory.getLogger(BaseFolder.class);
+  private static final int IDS_AND_ROWS_ONE_IN = 16;
 
   private final Path path;
   private final Layout layout;
@@ -86,14 +88,31 @@ final class BaseFolder {
         .has(2 * sources.stream().mapToLong(live -> live.segment().bytes()).sum());
   }
 
-  /** Whether the new base is likely to fit in memory, beside its sources. */
-  static boolean hasMemoryToFold(List<LiveSegment> sources) {
-    return Base.fits(
-        sources.stream()
-            .mapToLong(
-                live ->
-                    live.segment().bytes() * live.liveCount() / Math.max(1, live.segment().size()))
-            .sum());
+  /** Whether the new base is likely to fit in memory beside its sources, with room to spare. */
+  static boolean fitsBeside(List<LiveSegment> sources) {
+    return Base.fits(bytesOfFold(sources) * 5 / 4);
+  }
+
+  /** Whether it is likely to fit once they have gone. Its ids and rows come before that. */
+  static boolean fitsInPlaceOf(List<LiveSegment> sources) {
+    long bytes = bytesOfFold(sources);
+    return Base.fits(Math.max(bytes - freedBy(sources), bytes / IDS_AND_ROWS_ONE_IN));
+  }
+
+  /** The memory of those that are bases. */
+  static long freedBy(List<LiveSegment> sources) {
+    return sources.stream()
+        .map(LiveSegment::segment)
+        .filter(segment -> segment instanceof Base && segment.isResident())
+        .mapToLong(Segment::bytes)
+        .sum();
+  }
+
+  private static long bytesOfFold(List<LiveSegment> sources) {
+    return sources.stream()
+        .mapToLong(
+            live -> live.segment().bytes() * live.liveCount() / Math.max(1, live.segment().size()))
+        .sum();
   }
 
   Path newFile() {

@@ -129,8 +129,11 @@ final class FoldJob {
       acquire(HEAP_BYTES, bytes);
       HeapShare.FOLDS.add(bytes);
       try {
-        Fold fold = Fold.write(sources, layout, leavesOnDisk.test(listings), file, cancellation);
-        if (fold.base() instanceof PagedOutBase base && !leavesOnDisk.test(listings)) {
+        boolean pagedOut = leavesOnDisk.test(listings) || !BaseFolder.fitsBeside(sources);
+        Fold fold = Fold.write(sources, layout, pagedOut, file, cancellation);
+        if (fold.base() instanceof PagedOutBase base
+            && !leavesOnDisk.test(listings)
+            && !mustReplaceSources(base)) {
           pageIn(base);
         }
         return fold;
@@ -143,7 +146,12 @@ final class FoldJob {
     }
   }
 
-  /** Searches have begun meanwhile, and must find it in memory. */
+  /** Whether memory has room for it, but only once they have gone. */
+  private boolean mustReplaceSources(Base base) {
+    return !Base.fits(base.bytes()) && Base.fits(base.bytes() - BaseFolder.freedBy(sources));
+  }
+
+  /** Searches are to find it in memory. If it does not fit, its sources stay. */
   private static void pageIn(PagedOutBase base) throws IOException {
     try {
       base.pageIn();

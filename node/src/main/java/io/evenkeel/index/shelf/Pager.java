@@ -16,17 +16,35 @@ final class Pager {
 
   private static final long RETRY_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** Searches may hold a fold's sources for so long, and their memory with them. */
+  private static final long HELD_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final long QUICK_RETRY_NANOS = Duration.ofMillis(100).toNanos();
+
   private final Runnable wake;
   private volatile Residence residence = Residence.IN_MEMORY;
   private CompletableFuture<?> reading = CompletableFuture.completedFuture(null);
   private volatile boolean lacksMemory;
   private long retryAtNanos;
   private long sweepAtNanos;
+  private long heldUntilNanos;
+
+  /** Whether memory that is short will soon be free. */
+  private boolean awaitsSources;
 
   Pager(Runnable wake, long nowNanos) {
     this.wake = wake;
     retryAtNanos = nowNanos;
     sweepAtNanos = nowNanos;
+    heldUntilNanos = nowNanos;
+  }
+
+  /** Hears that a base on disk has replaced its sources, and may need their memory. */
+  void sourcesLeft(long nowNanos) {
+    if (!pagesOut()) {
+      heldUntilNanos = nowNanos + HELD_NANOS;
+      retryAtNanos = nowNanos;
+    }
   }
 
   void set(Residence next) {
@@ -67,10 +85,11 @@ final class Pager {
         throw new IOException(base.path() + " is damaged");
       }
     }
+    awaitsSources = nowNanos - heldUntilNanos < 0;
     if (pagesOut() || out.isEmpty()) {
       lacksMemory = false;
     } else if (reading.isDone() && (!lacksMemory || nowNanos - retryAtNanos >= 0)) {
-      retryAtNanos = nowNanos + RETRY_NANOS;
+      retryAtNanos = nowNanos + (awaitsSources ? QUICK_RETRY_NANOS : RETRY_NANOS);
       startPagingIn(out.getFirst());
     }
     return pagesOut() ? pageOut(idle, nowNanos) : keepPagedIn(idle);
@@ -123,7 +142,7 @@ final class Pager {
 
   /** Whether a base that should be in memory does not fit. */
   boolean lacksMemory() {
-    return lacksMemory;
+    return lacksMemory && !awaitsSources;
   }
 
   boolean isReading() {

@@ -412,7 +412,7 @@ public final class Shelf implements AutoCloseable {
             && (folder.hasRoomToFold(sources)
                 || (!folder.isFull()
                     && sources.stream().noneMatch(live -> live.segment() instanceof Base)));
-    if (starts && !BaseFolder.hasMemoryToFold(sources)) {
+    if (starts && !BaseFolder.fitsInPlaceOf(sources)) {
       lacksMemory = true;
       return false;
     } else if (starts) {
@@ -442,6 +442,9 @@ public final class Shelf implements AutoCloseable {
                     .live());
     sealed.stream().filter(live -> fold.reads(live.segment())).toList().forEach(this::drop);
     sealed.add(new Held(folded));
+    if (!folded.segment().isResident()) {
+      pager.sourcesLeft(maintainedNanos);
+    }
     sortSealed();
     absorbingFailed &= sealed.getFirst().segment() != folded.segment();
   }

@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Lets a test play faulty or scarce memory. */
 public final class BaseMemory {
@@ -18,6 +19,17 @@ public final class BaseMemory {
     CopyRoom real = CopyRoom.ofProcess;
     CopyRoom.ofProcess = new CopyRoom(() -> -1, 0, real.maps());
     return () -> CopyRoom.ofProcess = real;
+  }
+
+  /** Gives the copies that are made from now on so many bytes in all, until the result is run. */
+  public static Runnable limit(LongSupplier bytes) {
+    CopyRoom real = CopyRoom.ofProcess;
+    CopyRoom.ofProcess = new CopyRoom(() -> bytes.getAsLong() - copiedBytes(), 0, false);
+    return () -> CopyRoom.ofProcess = real;
+  }
+
+  public static long copiedBytes() {
+    return CopyRoom.ofProcess.copiedBytes();
   }
 
   /**

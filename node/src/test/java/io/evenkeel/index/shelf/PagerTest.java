@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.AfterEach;
@@ -240,8 +241,63 @@ class PagerTest {
     assertThat(base().isResident()).isTrue();
   }
 
+  @Test
+  void aBaseThatFitsOnlyInPlaceOfItsSourcesIsFoldedThroughTheDisk() throws IOException {
+    var limit = new AtomicLong(Integer.MAX_VALUE);
+    Runnable restore = BaseMemory.limit(limit::get);
+    try {
+      Segment source = largeBaseInMemory();
+      limit.set(source.bytes() * 7 / 4);
+      source.retain(); // As a search does.
+      addAndFold(4 * LISTINGS);
+      settle(Duration.ZERO);
+      assertThat(base()).isNotSameAs(source);
+      assertThat(base().isResident()).isFalse();
+      assertThat(shelf.lacksMemory()).isFalse();
+
+      source.release();
+      BaseMemory.awaitClosed();
+      settle(Duration.ofMillis(250));
+
+      assertThat(base()).isNotInstanceOf(PagedOutBase.class);
+      assertThat(tokens()).isEqualTo(added * WORDS);
+      assertThat(shelf.lacksMemory()).isFalse();
+    } finally {
+      restore.run();
+    }
+  }
+
+  @Test
+  void sourcesStayIfTheirBaseWouldNotFitEvenInTheirPlace() throws IOException {
+    var limit = new AtomicLong(Integer.MAX_VALUE);
+    Runnable restore = BaseMemory.limit(limit::get);
+    try {
+      Segment source = largeBaseInMemory();
+      limit.set(source.bytes() * 5 / 4);
+      addAndFold(4 * LISTINGS);
+
+      assertThat(shelf.segments().getFirst().segment()).isSameAs(source);
+      assertThat(shelf.segments().stream().mapToInt(LiveSegment::liveCount).sum()).isEqualTo(added);
+      assertThat(shelf.lacksMemory()).isTrue();
+    } finally {
+      restore.run();
+    }
+  }
+
+  private Segment largeBaseInMemory() throws IOException {
+    residence = Residence.IN_MEMORY;
+    addAndFold(7 * LISTINGS);
+    BaseMemory.awaitClosed();
+    assertThat(BaseMemory.copiedBytes()).isEqualTo(base().bytes());
+    return base();
+  }
+
   private void addAndFold() throws IOException {
-    for (int i = 0; i < LISTINGS; i++, added++) {
+    addAndFold(LISTINGS);
+  }
+
+  private void addAndFold(int listings) throws IOException {
+    for (int i = 0; i < listings; i++, added++) {
       String id = idOf(added);
       var listing = new Listing(1, Hashes.of(id), id, SOURCE, 1, false, added, 1, 1, Owner.of(1));
       shelf.add(0, listing, 0, VALUES, nowNanos);
