@@ -24,6 +24,15 @@ public final class HeapTrim {
 
   private static final String MOST_FREE = "MaxHeapFreeRatio";
 
+  /** G1 spreads its compacting over eight collections, which follow one that prepares it. */
+  private static final int MOST_ROUNDS = 10;
+
+  private static final int GARBAGE_BYTES = 512 << 10;
+  private static final int LEAST_GAIN_BYTES = 4 << 20;
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the garbage.
+  private static volatile byte[] garbage = {};
+
   private HeapTrim() {}
 
   /** Starts it for the whole process. It ends if a collection would stop every thread. */
@@ -61,15 +70,33 @@ public final class HeapTrim {
   }
 
   /** Each call marks the heap, beside the other threads. The first finds what is in use. */
-  private static void trim(HotSpotDiagnosticMXBean vm, long leastBytes) {
+  private static void trim(HotSpotDiagnosticMXBean vm, long leastBytes)
+      throws InterruptedException {
     System.gc();
-    long used = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    long used = compact();
     long leastFree = Long.parseLong(vm.getVMOption("MinHeapFreeRatio").getValue());
     long free = Math.max(Math.max(leastFree, LEAST_FREE_PERCENT), 100 - 100 * used / leastBytes);
     String usual = vm.getVMOption(MOST_FREE).getValue();
     vm.setVMOption(MOST_FREE, Long.toString(free));
     System.gc();
     vm.setVMOption(MOST_FREE, usual);
+  }
+
+  /**
+   * G1 empties half-dead regions only in the young collections that follow marking, and a calm
+   * server has none. So this brings them on. It returns the bytes that are then in use.
+   */
+  private static long compact() throws InterruptedException {
+    long used = Long.MAX_VALUE;
+    for (int inVain = 0, round = 0; inVain < 2 && round < MOST_ROUNDS; round++) {
+      for (long before = collections(); collections() == before; Thread.sleep(1)) {
+        garbage = new byte[GARBAGE_BYTES];
+      }
+      long now = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+      inVain = now > used - LEAST_GAIN_BYTES ? inVain + 1 : 0;
+      used = Math.min(used, now);
+    }
+    return used;
   }
 
   private static long collections() {

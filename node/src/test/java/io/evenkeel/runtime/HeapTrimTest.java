@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapTrimTest {
-  @Test
-  void aServersHeapGoesBackToAboutItsFirstSizeAfterABurst() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServersHeapGoesBackToAboutItsFirstSizeAfterABurst(boolean scattered) throws Exception {
     Process child =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -18,7 +22,8 @@ class HeapTrimTest {
                 "@conf/jvm/server.options",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Burst.class.getName())
+                Burst.class.getName(),
+                "" + scattered)
             .redirectErrorStream(true)
             .start();
     String output = child.inputReader().readAllAsString();
@@ -34,6 +39,9 @@ class HeapTrimTest {
       assertThat(mebibytes()).isBetween(384L, 400L);
       while (HELD.size() < 5_000) {
         HELD.add(new byte[100_000]);
+      }
+      if (Boolean.parseBoolean(args[0])) {
+        Collections.shuffle(HELD, new Random(1)); // What stays is then in every region.
       }
       HELD.subList(600, HELD.size()).clear();
       assertThat(mebibytes()).isGreaterThan(500);
