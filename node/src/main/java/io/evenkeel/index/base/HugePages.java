@@ -14,7 +14,7 @@ import java.lang.invoke.MethodHandle;
  * Asks Linux for pages of 2 MiB. With small ones, a read at random costs a walk of the page tables
  * as well as a cache miss, which nearly doubles it. It is only advice, and works without.
  */
-final class HugePages {
+public final class HugePages {
   static final long PAGE_BYTES = 2 << 20;
   private static final int MADV_HUGEPAGE = 14;
   private static final MethodHandle CALLOC =
@@ -45,7 +45,7 @@ final class HugePages {
   }
 
   /** The same, for as long as the arena lasts. */
-  static long allocate(Arena arena, long bytes) {
+  public static long allocate(Arena arena, long bytes) {
     long start = allocate(bytes);
     return MemorySegment.ofAddress(start).reinterpret(arena, _ -> free(start)).address();
   }

@@ -2,14 +2,27 @@ package io.evenkeel.placement.bank;
 
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.procedures.LongIntProcedure;
+import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.IdentityHashMap;
 
 /** How much room is held for each word. The listed ones have an array, which statements read. */
 final class HeldRoom {
+  private static final class Amounts extends LongIntHashMap {
+    Amounts(int expected) {
+      super(expected);
+    }
+
+    /** Reads where the word is looked for first. */
+    int prefetch(long word) {
+      int cell = word == 0 ? 0 : hashKey(word) & mask;
+      return (int) keys[cell] + values[cell];
+    }
+  }
+
   private SteeredWords list = SteeredWords.NONE;
   private int[] bySlot = {0};
-  private LongIntHashMap unlisted = new LongIntHashMap();
+  private Amounts unlisted = new Amounts(0);
 
   /** No unlisted word has more held. It falls only when they are all read. */
   private int mostUnlisted;
@@ -37,8 +50,22 @@ final class HeldRoom {
     if (amount > 0) {
       slotsOfHeld.put(words, slots);
     }
+    // A load holds megabytes of unlisted words. Fetched together, their cache misses overlap.
+    long[] others = new long[words.length];
+    int count = 0;
     for (int i = 0; i < words.length; i++) {
-      add(words[i], slots[i], amount);
+      int isUnlisted = slots[i] >> 31;
+      bySlot[slots[i] & ~isUnlisted] += amount & ~isUnlisted;
+      others[count] = words[i];
+      count -= isUnlisted;
+    }
+    int read = 0;
+    for (int i = 0; i < count; i++) {
+      read += unlisted.prefetch(others[i]);
+    }
+    Prefetch.keep(read);
+    for (int i = 0; i < count; i++) {
+      add(others[i], -1, amount);
     }
   }
 
@@ -87,7 +114,7 @@ final class HeldRoom {
     list = next;
     slotsOfHeld.clear();
     bySlot = new int[next.size()];
-    unlisted = new LongIntHashMap(others.size());
+    unlisted = new Amounts(others.size());
     for (int slot = 0; slot < before.length; slot++) {
       if (before[slot] != 0) {
         add(words[slot], before[slot]);

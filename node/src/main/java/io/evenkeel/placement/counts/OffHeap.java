@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.evenkeel.index.base.HugePages;
 import io.evenkeel.index.segment.Extents;
 import io.evenkeel.index.segment.Memory;
 import java.io.IOException;
@@ -122,7 +123,7 @@ public final class OffHeap implements AutoCloseable {
       }
     }
 
-    @SuppressWarnings("MustBeClosedChecker") // The region closes its arena.
+    @SuppressWarnings({"MustBeClosedChecker", "restricted"}) // The region closes its arena.
     private void grow(long size) {
       if (file != null || size - size() > freeMemoryBytes) {
         try {
@@ -133,7 +134,9 @@ public final class OffHeap implements AutoCloseable {
         }
       }
       Arena next = Arena.ofShared();
-      become(next, next.allocate(size, Long.BYTES).copyFrom(bytes), null);
+      // Rare words are read at random, in tens of megabytes.
+      var larger = MemorySegment.ofAddress(HugePages.allocate(next, size));
+      become(next, larger.reinterpret(size, next, null).copyFrom(bytes), null);
     }
 
     @SuppressWarnings("MustBeClosedChecker") // The region closes its arena.
@@ -147,6 +150,7 @@ public final class OffHeap implements AutoCloseable {
           end += channel.write(zeros.clear(), end);
         }
         MemorySegment mapped = channel.map(FileChannel.MapMode.READ_WRITE, 0, size, next);
+        Extents.add(mapped, next);
         become(next, file != null ? mapped : mapped.copyFrom(bytes), channel);
       } catch (IOException e) {
         next.close();
@@ -169,7 +173,7 @@ public final class OffHeap implements AutoCloseable {
         IOUtils.closeWhileHandlingException(file);
       }
       arena = owner;
-      bytes = owner == null ? next : Extents.add(next, owner);
+      bytes = next;
       address = next.address();
       size = next.byteSize();
       file = channel;

@@ -1,6 +1,5 @@
 package io.evenkeel.placement.steering;
 
-import com.carrotsearch.hppc.LongIntHashMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.evenkeel.schema.WordKeys;
 import java.util.Arrays;
@@ -17,7 +16,7 @@ public final class SteeredWords {
   public static final SteeredWords NONE = new SteeredWords(new long[] {EVERY_LISTING});
 
   private final long[] hashes;
-  private final LongIntHashMap slots;
+  private final SlotTable slots;
   private final long id;
 
   /** Takes ascending hashes that start with {@link #EVERY_LISTING}. */
@@ -26,10 +25,7 @@ public final class SteeredWords {
       throw new IllegalArgumentException("the steered list must start with the total");
     }
     this.hashes = hashes;
-    this.slots = new LongIntHashMap(hashes.length, 0.5);
-    for (int slot = 0; slot < hashes.length; slot++) {
-      slots.put(hashes[slot], slot);
-    }
+    this.slots = SlotTable.of(hashes);
     this.id = Hashing.komihash5_0().hashStream().putLongArray(hashes).getAsLong();
   }
 
@@ -58,7 +54,7 @@ public final class SteeredWords {
 
   /** The word's slot, or -1 if it is not steered. */
   public int slotOf(long word) {
-    return slots.getOrDefault(word, -1);
+    return slots.slotOf(word);
   }
 
   /** The same for each word. */
