@@ -35,7 +35,7 @@ public final class PagedOutBase extends Base {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("page-in").daemon().factory());
 
   private final long heapToFold;
-  private final AtomicReference<CompletableFuture<Void>> reading =
+  private final AtomicReference<CompletableFuture<?>> reading =
       new AtomicReference<>(CompletableFuture.completedFuture(null));
   private final AtomicBoolean wanted = new AtomicBoolean();
   private volatile @Nullable Base whole;
@@ -67,10 +67,11 @@ public final class PagedOutBase extends Base {
   }
 
   /** Pages it in on another thread, and fails with the {@link IOException} if that does. */
-  public CompletableFuture<Void> pageInSoon() {
+  @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
+  public CompletableFuture<?> pageInSoon() {
     var own = new CompletableFuture<Void>();
-    CompletableFuture<Void> current = reading.updateAndGet(last -> last.isDone() ? own : last);
-    if (current.equals(own)) {
+    CompletableFuture<?> current = reading.updateAndGet(last -> last.isDone() ? own : last);
+    if (current == own) {
       retain();
       Platform.threads(READERS).execute(() -> pageInFor(own));
     }

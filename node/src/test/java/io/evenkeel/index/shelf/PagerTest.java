@@ -260,7 +260,7 @@ class PagerTest {
       settle(Duration.ofMillis(250));
 
       assertThat(base()).isNotInstanceOf(PagedOutBase.class);
-      assertThat(tokens()).isEqualTo(added * WORDS);
+      assertThat(tokens()).isEqualTo((long) added * WORDS);
       assertThat(shelf.lacksMemory()).isFalse();
     } finally {
       restore.run();
