@@ -25,7 +25,7 @@ class SlotTableTest {
 
   @Test
   void wordsNeedBeNeitherRandomNorDistinct() {
-    SlotTable table = SlotTable.of(LongStream.range(0, 3_000).map(i -> i / 3 << 32).toArray());
+    SlotTable table = SlotTable.of(LongStream.range(0, 3_000).map(i -> (i / 3) << 32).toArray());
 
     for (int word = 0; word < 1_000; word++) {
       assertThat(table.slotOf((long) word << 32)).isEqualTo(3 * word);
