@@ -1,10 +1,10 @@
 package io.evenkeel.index.facet;
 
-import io.evenkeel.index.lucene.LuceneLeaves;
+import io.evenkeel.index.match.FuzzyTerms;
 import io.evenkeel.index.match.Scratch;
+import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
-import io.evenkeel.query.lucene.NearTerms;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.result.AggPartial;
@@ -23,7 +23,6 @@ final class FirstTerms {
   private FirstTerms() {}
 
   static AggPartial.Expanded of(AggPlan.Expand plan, Matches matches, Scratch scratch) {
-    var lucene = new LuceneLeaves();
     var all = new AggPartial.Expanded(List.of(), plan.most());
     for (Matches.Part part : matches.parts()) {
       TermField field = part.segment().terms(plan.field());
@@ -31,7 +30,7 @@ final class FirstTerms {
         Stream<Candidate> inOrder =
             plan.word() instanceof Node.Prefix prefix
                 ? completions(new BytesRef(prefix.prefix()), field, scratch)
-                : nearest((Node.Fuzzy) plan.word(), field, lucene, scratch);
+                : nearest((Node.Fuzzy) plan.word(), field, part.segment(), scratch);
         List<Choice> first =
             inOrder
                 .filter(term -> isIn(part, field, term.number, scratch))
@@ -55,17 +54,16 @@ final class FirstTerms {
   }
 
   private static Stream<Candidate> nearest(
-      Node.Fuzzy word, TermField field, LuceneLeaves lucene, Scratch scratch) {
-    NearTerms near = NearTerms.of(word);
+      Node.Fuzzy word, TermField field, Segment in, Scratch scratch) {
     List<Candidate> found = new ArrayList<>();
-    lucene.expand(
+    FuzzyTerms.forEach(
         word,
         field,
-        scratch.buffer,
-        scratch.newMeter(),
-        number -> {
-          BytesRef term = field.term(number, scratch.bytes);
-          found.add(new Candidate(new Choice(term.utf8ToString(), near.nearness(term)), number));
+        in,
+        scratch,
+        (number, nearness) -> {
+          String term = field.term(number, scratch.bytes).utf8ToString();
+          found.add(new Candidate(new Choice(term, nearness), number));
         });
     return found.stream().sorted((a, b) -> Choice.ORDER.compare(a.choice, b.choice));
   }

@@ -58,7 +58,7 @@ public final class Compiler {
       case Node.TermRange n -> expanded(n, n.field(), in);
       case Node.Wildcard n -> expanded(n, n.field(), in);
       case Node.Regexp n -> expanded(n, n.field(), in);
-      case Node.NearPrefix n -> expanded(n, n.field(), in);
+      case Node.NearPrefix n -> FuzzyTerms.starting(n, in, scratch);
       case Node.AtLeast n ->
           new AtLeastClause(compile(n.query(), in, true), n.required(), in, scratch);
       case Node.Caseless n -> expanded(n, n.field(), in);

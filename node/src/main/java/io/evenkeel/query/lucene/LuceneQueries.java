@@ -57,7 +57,6 @@ public final class LuceneQueries {
       case Node.Fuzzy n -> FuzzyTermsQuery.matching(n);
       case Node.Wildcard n -> new WildcardQuery(new Term(n.field(), n.pattern()));
       case Node.Regexp n -> Patterns.regularExpression(n);
-      case Node.NearPrefix n -> Patterns.nearPrefix(n);
       case Node.Caseless n -> Patterns.caseless(n);
       case Node.TermSet n ->
           n.texts().size() == 1

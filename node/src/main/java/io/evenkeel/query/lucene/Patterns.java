@@ -1,11 +1,7 @@
 package io.evenkeel.query.lucene;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.evenkeel.query.plan.Node;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.AutomatonQuery;
@@ -13,7 +9,6 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
-import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 
@@ -62,27 +57,6 @@ public final class Patterns {
     return new AutomatonQuery(
         new Term(node.field(), node.pattern()),
         builder.build(node.pattern(), node.flags(), node.caseless() ? RegExp.CASE_INSENSITIVE : 0));
-  }
-
-  static Query nearPrefix(Node.NearPrefix node) {
-    int[] units =
-        (node.inBytes() ? new String(node.text().getBytes(UTF_8), ISO_8859_1) : node.text())
-            .codePoints()
-            .toArray();
-    int highest = node.inBytes() ? 0xff : Character.MAX_CODE_POINT;
-    Automaton anything = node.inBytes() ? Automata.makeAnyBinary() : Automata.makeAnyString();
-    int[] rest = Arrays.copyOfRange(units, node.shared(), units.length);
-    Automaton near =
-        new LevenshteinAutomata(rest, highest, node.transpositions()).toAutomaton(node.edits());
-    Automaton ending = determinized(Operations.concatenate(List.of(near, anything)));
-    if (node.noMore()) {
-      Automaton same = Operations.concatenate(List.of(Automata.makeChar(rest[0]), anything));
-      ending = Operations.minus(ending, same, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
-    }
-    Automaton whole =
-        Operations.concatenate(List.of(Automata.makeString(units, 0, node.shared()), ending));
-    return new AutomatonQuery(
-        new Term(node.field(), node.text()), determinized(whole), node.inBytes());
   }
 
   private static Automaton determinized(Automaton automaton) {

@@ -2,16 +2,17 @@ package io.evenkeel.query.parse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.evenkeel.query.lucene.EditWalk;
+import io.evenkeel.query.lucene.NearTerms;
 import io.evenkeel.query.plan.TermStatistics;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
-import org.apache.lucene.util.automaton.ByteRunAutomaton;
 
 /** A field's published terms, sorted once for each version of the statistics. */
 final class Dictionary {
@@ -39,29 +40,15 @@ final class Dictionary {
         .toList();
   }
 
-  /** As testing every term, but it skips all that share a prefix which the automaton rejects. */
-  List<String> acceptedBy(ByteRunAutomaton automaton) {
-    List<String> accepted = new ArrayList<>();
-    int index = 0;
-    while (index < terms.length) {
-      BytesRef term = terms[index];
-      int state = 0;
-      int read = 0;
-      while (state >= 0 && read < term.length) {
-        state = automaton.step(state, term.bytes[read++] & 0xff);
-      }
-      if (state < 0) {
-        byte[] next = Arrays.copyOf(term.bytes, read);
-        next[read - 1]++; // UTF-8 has no byte 0xff, so this cannot wrap to zero.
-        index = ceiling(new BytesRef(next));
-      } else {
-        if (automaton.isAccept(state)) {
-          accepted.add(term.utf8ToString());
-        }
-        index++;
-      }
-    }
-    return accepted;
+  /** Each near term, in order, with its edits. */
+  Map<String, Integer> near(NearTerms near) {
+    Map<String, Integer> found = new LinkedHashMap<>();
+    EditWalk.of(near)
+        .find(
+            terms.length,
+            rank -> terms[rank],
+            (rank, _, edits) -> found.put(terms[rank].utf8ToString(), edits));
+    return found;
   }
 
   private int ceiling(BytesRef term) {

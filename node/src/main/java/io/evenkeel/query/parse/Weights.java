@@ -228,7 +228,7 @@ final class Weights {
               term -> term(field, term.text(), docFreq, boost * Math.max(0, term.nearness()))));
     }
     List<String> near = new ArrayList<>(List.of(text));
-    near.addAll(published(field, NearTerms.of(word)));
+    near.addAll(published(field, NearTerms.of(word)).keySet());
     float weight = boost * idf(field, commonest(field, near));
     return new Node.Fuzzy(field, text, edits, prefix, swaps, weight, averageLength(field));
   }
@@ -249,14 +249,13 @@ final class Weights {
   }
 
   Map<String, Float> similarities(String field, String text, int edits, int prefix) {
-    Set<String> close = Set.copyOf(published(field, new NearTerms(text, 1, prefix, true)));
     Map<String, Float> near = new LinkedHashMap<>();
-    for (String term : published(field, new NearTerms(text, edits, prefix, true))) {
-      int shorter = (int) Math.min(term.codePoints().count(), text.codePoints().count());
-      near.put(
-          term,
-          Node.Fuzzy.similarity(term.equals(text) ? 0 : close.contains(term) ? 1 : 2, shorter));
-    }
+    published(field, new NearTerms(text, edits, prefix, true))
+        .forEach(
+            (term, distance) -> {
+              int shorter = (int) Math.min(term.codePoints().count(), text.codePoints().count());
+              near.put(term, Node.Fuzzy.similarity(distance, shorter));
+            });
     return near;
   }
 
@@ -267,9 +266,9 @@ final class Weights {
     return Objects.requireNonNullElse(expansions.of(field, word, most), List.of());
   }
 
-  private List<String> published(String field, NearTerms near) {
-    var automaton = automata.count(near).automaton().runAutomaton;
-    return automaton == null ? List.of() : Dictionary.of(read(), field).acceptedBy(automaton);
+  private Map<String, Integer> published(String field, NearTerms near) {
+    automata.count(near);
+    return Dictionary.of(read(), field).near(near);
   }
 
   TermStatistics statistics() {

@@ -50,7 +50,7 @@ record PrefixTiers(int edits, boolean transpositions, int shortest, int fixed, b
   Node all(ParseContext context, String spelling) {
     return isExact(spelling)
         ? context.startingWith(Suggestion.SPELLING, spelling)
-        : near(context, spelling, fixed, false);
+        : near(spelling, fixed, false);
   }
 
   /** The tiers that may have inputs, in the field at the end of those paths. */
@@ -65,16 +65,15 @@ record PrefixTiers(int edits, boolean transpositions, int shortest, int fixed, b
         most - fixed < FEW_TIERS ? null : filledTiers(context, paths, spelling, all, most);
     for (int shared = fixed; shared <= most; shared++) {
       if (filled == null || filled.get(shared)) {
-        tiers.add(
-            new Tier(near(context, spelling, shared, shared < most), boost(spelling, shared)));
+        tiers.add(new Tier(near(spelling, shared, shared < most), boost(spelling, shared)));
       }
     }
     return tiers;
   }
 
   /**
-   * Each tier's automaton grows with the prefix, and a long prefix has many tiers that are empty.
-   * So a preliminary search counts the inputs that share each number of whole characters.
+   * Each tier costs a search of the inputs, and a long prefix has many tiers that are empty. So a
+   * preliminary search counts the inputs that share each number of whole characters.
    */
   private BitSet filledTiers(
       ParseContext context, List<String> paths, String spelling, Node all, int most) {
@@ -140,12 +139,9 @@ record PrefixTiers(int edits, boolean transpositions, int shortest, int fixed, b
         || spelling.getBytes(UTF_8).length > LONGEST_BYTES;
   }
 
-  private Node near(ParseContext context, String spelling, int shared, boolean noMore) {
-    return context
-        .automata()
-        .count(
-            new Node.NearPrefix(
-                Suggestion.SPELLING, spelling, edits, transpositions, inBytes, shared, noMore));
+  private Node near(String spelling, int shared, boolean noMore) {
+    return new Node.NearPrefix(
+        Suggestion.SPELLING, spelling, edits, transpositions, inBytes, shared, noMore);
   }
 
   private int length(String spelling) {
