@@ -8,6 +8,7 @@ import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.map.Ranges;
+import io.evenkeel.query.plan.FieldsRead;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.Schema;
@@ -17,15 +18,23 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** A search index of a few listings, made from their sources. For one thread at a time. */
 public final class ListingsIndex implements AutoCloseable {
   private final Schema schema;
+  private final Predicate<String> fields;
   private final List<Delta> deltas = new ArrayList<>();
   private final Set<Integer> owners = new HashSet<>();
 
   public ListingsIndex(Schema schema) {
+    this(schema, _ -> true);
+  }
+
+  /** One of only some fields: see {@link FieldsRead}. */
+  public ListingsIndex(Schema schema, Predicate<String> fields) {
     this.schema = schema;
+    this.fields = fields;
   }
 
   /** Takes a whole listing. */
@@ -35,7 +44,11 @@ public final class ListingsIndex implements AutoCloseable {
     }
     Delta last = deltas.getLast();
     last.add(
-        0, listing, schema.analyse(requireNonNull(listing.source()), listing.mappingVersion()));
+        0,
+        listing,
+        schema
+            .sources()
+            .analyse(requireNonNull(listing.source()), listing.mappingVersion(), fields));
     owners.add(listing.owner().server());
   }
 

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.query.plan.FieldsRead;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
@@ -31,7 +32,7 @@ public final class Recheck {
             1,
             plan.scored(),
             List.of());
-    try (ListingsIndex index = alone(schema, listing)) {
+    try (ListingsIndex index = alone(schema, FieldsRead.by(hitOnly), listing)) {
       List<Hit> hits = index.search(hitOnly).hits();
       return hits.isEmpty() ? null : hits.getFirst();
     }
@@ -39,7 +40,7 @@ public final class Recheck {
 
   /** The names of the queries that a listing matches. It must have its whole source. */
   public static List<String> matching(Schema schema, Map<String, Node> named, Listing listing) {
-    try (ListingsIndex index = alone(schema, listing)) {
+    try (ListingsIndex index = alone(schema, FieldsRead.by(named.values()), listing)) {
       return named.entrySet().stream()
           .filter(query -> index.search(Plan.of(query.getValue(), 0)).total() > 0)
           .map(Map.Entry::getKey)
@@ -47,8 +48,8 @@ public final class Recheck {
     }
   }
 
-  private static ListingsIndex alone(Schema schema, Listing listing) {
-    var index = new ListingsIndex(schema);
+  private static ListingsIndex alone(Schema schema, FieldsRead fields, Listing listing) {
+    var index = new ListingsIndex(schema, fields);
     index.add(listing);
     return index;
   }

@@ -6,6 +6,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.pinned.EditedHits.Unplaced;
 import io.evenkeel.pinned.Places.Place;
+import io.evenkeel.query.plan.FieldsRead;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
@@ -62,11 +63,11 @@ record PlaceFinder(
   Map<String, Hit> search(List<Listing> versions) {
     Map<String, Hit> hits = new HashMap<>();
     if (!versions.isEmpty()) {
-      try (var then = new ListingsIndex(Schema.parse(index.definition()))) {
+      Plan hitsOnly = plan.withoutAggs().withAfter(List.of()).withTopN(versions.size());
+      try (var then =
+          new ListingsIndex(Schema.parse(index.definition()), FieldsRead.by(hitsOnly))) {
         versions.forEach(then::add);
-        then.search(plan.withoutAggs().withAfter(List.of()).withTopN(versions.size()))
-            .hits()
-            .forEach(hit -> hits.put(hit.id(), hit));
+        then.search(hitsOnly).hits().forEach(hit -> hits.put(hit.id(), hit));
       }
     }
     return hits;

@@ -42,6 +42,11 @@ public final class Sources {
     return read(source, mappingVersion, true, ValueCollector::new).finish();
   }
 
+  /** As {@link Schema#analyse}, but only of the fields whose paths pass a test. */
+  public AnalysedListing analyse(byte[] source, int mappingVersion, Predicate<String> paths) {
+    return read(source, mappingVersion, false, () -> new ValueCollector(paths)).finish();
+  }
+
   /** What holds a listing's nested objects. Its own values are left unread. */
   public NestedObject nestedObjects(byte[] source, int mappingVersion) {
     class Children implements ValueSink {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.util.BytesRef;
 
@@ -26,7 +27,24 @@ final class ValueCollector implements ValueSink {
   private final Map<String, Numbers> numbers = new LinkedHashMap<>();
   private final Map<String, float[]> vectors = new LinkedHashMap<>();
   private final Map<String, List<ValueCollector>> children = new LinkedHashMap<>();
+  private final Predicate<String> paths;
   private JsonNode source = NullNode.getInstance();
+
+  ValueCollector() {
+    this(_ -> true);
+  }
+
+  /** One that leaves out the fields whose paths fail a test. */
+  ValueCollector(Predicate<String> paths) {
+    this.paths = paths;
+  }
+
+  @Override
+  public void read(Mapped.Leaf field, JsonNode value) {
+    if (paths.test(field.path())) {
+      ValueSink.super.read(field, value);
+    }
+  }
 
   AnalysedListing finish() {
     return finishWithSources().values();
@@ -53,7 +71,7 @@ final class ValueCollector implements ValueSink {
 
   @Override
   public ValueSink child(String path, JsonNode object) {
-    var child = new ValueCollector();
+    var child = new ValueCollector(paths);
     child.source = object;
     children.computeIfAbsent(path, _ -> new ArrayList<>()).add(child);
     return child;

@@ -76,7 +76,7 @@ public final class AutomatonBudget {
   /** The most that the automaton of a prefix or a fuzzy term takes. */
   static long boundFor(String text) {
     long length = new BytesRef(text).length;
-    return (length + 4) * (length + 12) << 10;
+    return 1024 * (length + 4) * (length + 12);
   }
 
   private void defer(String text, LongSupplier weight) {
