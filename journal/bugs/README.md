@@ -430,6 +430,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [The coordinators could hang in an election after all their disks were lost](readmitted-coordinator-ends-itself.md) | Fixed |
 | [After the loss of every coordinator, the new ones never took the map from running servers](refounding-ignores-running-servers.md) | Fixed |
 | [While one group was down, every write with a refresh took 10 s](refresh-waits-for-a-dead-group.md) | Fixed |
+| [Reads of a group's last member doubled until the router's heap was full](refused-reads-double.md) | Fixed |
 | [Preliminary searches had no time limit in all](rescorers-outlast-every-limit.md) | Fixed |
 | [One bad byte on a disk that was over half full kept its server out for good](rescue-fills-the-disk.md) | Fixed |
 | [A rescue kept the source that its store was condemned for](rescue-keeps-a-bad-source.md) | Fixed |

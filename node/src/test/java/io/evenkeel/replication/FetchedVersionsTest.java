@@ -155,6 +155,28 @@ class FetchedVersionsTest {
     assertThat(page.join()).containsOnly(ReadResult.UNCONFIRMED);
   }
 
+  @Test
+  void anIdThatTheLastMemberRefusesLateIsNamedOnceInEachMessage() {
+    List.of(rig.follower(0), rig.follower(1)).forEach(rig::kill);
+    rig.run(20);
+    List<Integer> sizes = new ArrayList<>();
+    rig.world.filter(
+        (from, _, message) -> {
+          if (message instanceof ReadIds read) {
+            rig.world.queue(from, Duration.ofMillis(300));
+            sizes.add(read.ids().size());
+          }
+          return false;
+        });
+    rig.kill(rig.leader());
+    Duration patience = Duration.ofSeconds(5);
+    var page =
+        rig.router.fetch(rig.indexId(), List.of(one), Excerpt.WHOLE, patience, patience, null);
+
+    assertThat(rig.await(page)).containsOnly(ReadResult.UNCONFIRMED);
+    assertThat(sizes).hasSizeGreaterThan(3).containsOnly(1);
+  }
+
   private static Wanted versionOf(Listing listing) {
     return new Wanted(listing.id(), listing.term(), listing.seqNo());
   }

@@ -35,6 +35,13 @@ final class PendingRead {
     boolean asked;
     int tries;
     int lastServer = -1;
+
+    /**
+     * The only message whose refusal or lateness has it asked for again. If an earlier one to the
+     * same server could too, its requests would double with each round.
+     */
+    ReadSender.@Nullable Sent awaited;
+
     long dueNanos;
 
     /** Whether every member has been tried, and the last has refused. */
@@ -146,6 +153,7 @@ final class PendingRead {
     settle(lookup);
     lookup.tries = 0;
     lookup.lastServer = -1;
+    lookup.awaited = null;
     unasked.add(lookup);
   }
 

@@ -80,8 +80,8 @@ final class ReadSender {
   }
 
   /** A message that has no reply yet. */
-  private static final class Sent {
-    final Destination to;
+  static final class Sent {
+    private final Destination to;
     final long atNanos;
     final List<Lookup> lookups;
     FailureDetector.@Nullable Debt debt;
@@ -90,7 +90,7 @@ final class ReadSender {
     /** If this awaits the sequel to a reply, the places of its ids in that. */
     List<Integer> places = List.of();
 
-    Sent(Destination to, long atNanos, List<Lookup> lookups) {
+    private Sent(Destination to, long atNanos, List<Lookup> lookups) {
       this.to = to;
       this.atNanos = atNanos;
       this.lookups = lookups;
@@ -98,6 +98,10 @@ final class ReadSender {
 
     boolean held() {
       return !places.isEmpty();
+    }
+
+    boolean isAwaitedBy(Lookup lookup) {
+      return lookup.open() && equals(lookup.awaited);
     }
   }
 
@@ -240,6 +244,7 @@ final class ReadSender {
 
   private void routeTo(int server, Lookup lookup) {
     lookup.lastServer = server;
+    lookup.awaited = null;
     lookup.tries++;
     outbox
         .computeIfAbsent(destination(lookup.lastServer, lookup.read), _ -> new ArrayList<>())
@@ -297,8 +302,12 @@ final class ReadSender {
 
   private void send(ClusterMap map, Destination to, List<Lookup> lookups) {
     var ids = new ArrayList<Wanted>(lookups.size());
-    lookups.forEach(lookup -> ids.add(lookup.wanted));
-    sent.put(nextNumber, new Sent(to, watched.nowNanos(), lookups));
+    var message = new Sent(to, watched.nowNanos(), lookups);
+    for (Lookup lookup : lookups) {
+      ids.add(lookup.wanted);
+      lookup.awaited = message;
+    }
+    sent.put(nextNumber, message);
     budget.earn(WEIGHT);
     long mostBytes = to.excerpt.likelyBytes(ids.size());
     network.send(
@@ -335,6 +344,7 @@ final class ReadSender {
       List<Lookup> held = reply.held().stream().map(message.lookups::get).toList();
       var sequel = new Sent(message.to, watched.nowNanos(), held);
       sequel.places = reply.held();
+      held.stream().filter(message::isAwaitedBy).forEach(lookup -> lookup.awaited = sequel);
       sent.put(ReadReply.sequel(reply.number()), sequel);
     }
     ClusterMap map = maps.current();
@@ -345,10 +355,8 @@ final class ReadSender {
         if (finding instanceof ReadResult.Found(Listing listing) && lookup.wanted.namesAVersion()) {
           cache.put(listing, lookup.read.excerpt.number);
         }
-        answer(map, lookup, message.to.server, finding);
-      } else if (lookup.open()
-          && lookup.lastServer == message.to.server
-          && !reply.held().contains(i)) {
+        answer(map, lookup, message, finding);
+      } else if (message.isAwaitedBy(lookup)) {
         lookup.read.askAgain(lookup);
       }
     }
@@ -363,10 +371,10 @@ final class ReadSender {
     return message == null && number < 0 ? sent.remove(ReadReply.sequel(number)) : message;
   }
 
-  private void answer(ClusterMap map, Lookup lookup, int server, ReadResult result) {
+  private void answer(ClusterMap map, Lookup lookup, Sent message, ReadResult result) {
     if (!(result instanceof ReadResult.Unconfirmed)) {
       lookup.read.accept(lookup, result);
-    } else if (server == lookup.lastServer) {
+    } else if (message.isAwaitedBy(lookup)) {
       if (lookup.tries < map.groupOf(lookup.hash).inSync().size()) {
         route(map, lookup);
       } else {
@@ -389,7 +397,7 @@ final class ReadSender {
     for (Sent message : lost) {
       message.lookups.stream()
           .filter(Lookup::open)
-          .forEach(each -> answer(map, each, message.to.server, ReadResult.UNCONFIRMED));
+          .forEach(each -> answer(map, each, message, ReadResult.UNCONFIRMED));
     }
     flush(map);
   }
@@ -463,8 +471,7 @@ final class ReadSender {
             : hedges(server, address, ageNanos))) {
       return;
     }
-    List<Lookup> waiting =
-        message.lookups.stream().filter(each -> each.open() && each.lastServer == server).toList();
+    List<Lookup> waiting = message.lookups.stream().filter(message::isAwaitedBy).toList();
     budget.spend(waiting.isEmpty() || message.held() ? 0 : WEIGHT);
     message.retried = true;
     waiting.forEach(lookup -> retry(map, lookup));
