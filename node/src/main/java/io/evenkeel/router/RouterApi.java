@@ -71,7 +71,12 @@ import java.util.stream.Stream;
  * A router's endpoints and all that is behind them, without its sockets. A real router and a
  * simulated one are wired by the same code.
  */
-public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traffic searches) {
+public record RouterApi(
+    List<Route> routes,
+    Tasks tasks,
+    Searcher searcher,
+    Traffic searches,
+    Runnable deletionRehearsal) {
   private static final Duration SLOW_SEARCH =
       Duration.ofMillis(Long.getLong("evenkeel.slowSearchMillis", 100));
 
@@ -193,7 +198,8 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
             .map(route -> route.refusing(contact::hasHeld))
             .map(route -> route.within(age -> contact.permit(age).and(departure.permit())))
             .toList();
-    return new RouterApi(routes, tasks, searcher, searches);
+    return new RouterApi(
+        routes, tasks, searcher, searches, () -> indexes.rehearseDeletion(documents));
   }
 
   private static List<CompletableFuture<Boolean>> someGroupsAnswers(

@@ -3,6 +3,7 @@ package io.evenkeel.rest.index;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Intent;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.Seal;
@@ -57,11 +58,26 @@ final class Deletion implements AutoCloseable {
    * than the time within which two requests count as simultaneous.
    */
   void announce(List<Long> indexIds, Permit permit) {
-    if (!indexIds.isEmpty() && coordination.map().featureLevel() >= Seal.LEVEL) {
+    if (!indexIds.isEmpty()) {
       announcing = true;
       Permit wanted = permit.and(() -> announcing ? Permit.State.HOLDS : Permit.State.ENDED);
       var _ = documents.confirm(Seal.of(0, indexIds), arrival(0), Set.of(), wanted);
     }
+  }
+
+  /**
+   * Only its restore writes to an index that is not whole. If it opens meanwhile, the command is
+   * rejected and planned again.
+   */
+  List<Long> toSeal(Command.ChangeIndexes command) {
+    ClusterMap map = coordination.map();
+    return map.featureLevel() < Seal.LEVEL
+        ? List.of()
+        : command.deleted().stream().filter(id -> !isBeingRestored(map.index(id))).toList();
+  }
+
+  private static boolean isBeingRestored(@Nullable IndexInfo index) {
+    return index != null && !OpenIndex.of(index).isWhole();
   }
 
   private WriteOp.Arrival arrival(long graceNanos) {
@@ -74,17 +90,18 @@ final class Deletion implements AutoCloseable {
    */
   Command.@Nullable ChangeIndexes sealed(
       Command.ChangeIndexes command, Intent intent, Permit permit) {
-    if (command.deleted().isEmpty() || coordination.map().featureLevel() < Seal.LEVEL) {
+    List<Long> written = toSeal(command);
+    if (written.isEmpty()) {
       return command;
     }
-    if (seal != null && seal.indexIds().containsAll(command.deleted())) {
+    if (seal != null && seal.indexIds().containsAll(written)) {
       if (!stands(seal)) {
         throw ApiException.overloaded("the deletion was held up for too long; it was not applied");
       }
       return command.under(seal);
     }
     lift();
-    Seal next = Seal.of(Platform.random().nextLong(), command.deleted());
+    Seal next = Seal.of(Platform.random().nextLong(), written);
     seal = next;
     if (coordination.submit(next.set(), intent, permit).isPresent()) {
       lift();

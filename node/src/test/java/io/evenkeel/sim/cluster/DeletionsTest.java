@@ -175,6 +175,25 @@ class DeletionsTest {
         });
   }
 
+  @Test
+  void anIndexThatIsBeingRestoredNeedsNoWordFromTheLeaders() {
+    play(
+        () -> {
+          run.begin("1s");
+          run.ok("DELETE", "/a", "");
+          List<Address> servers = run.cluster.servers.stream().map(each -> each.address).toList();
+          run.world.filter(
+              (_, to, message) -> servers.contains(to) && message instanceof WriteAttempt);
+          run.ok("POST", SnapshotRun.REPOSITORY + "/s/_restore", "{'indices': 'a'}");
+          run.pass(1);
+
+          assertThat(send(0, "DELETE", "/a", "").get().status()).isEqualTo(200);
+          run.world.filter((_, _, _) -> false);
+          run.pass(5);
+          assertThat(get("/a/_doc/first")).isEqualTo(404);
+        });
+  }
+
   /** A write every 5 ms for 2 s. */
   private void feed() {
     for (int i = 0; i < 400; i++) {
