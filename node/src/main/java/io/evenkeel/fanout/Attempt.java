@@ -7,6 +7,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ColdStandby;
 import io.evenkeel.map.Group;
 import io.evenkeel.runtime.Address;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt {
   private static final int NOBODY = -1;
+
+  /** A cold member takes about this long to read its bases, and then holds them for minutes. */
+  private static final long COLD_READ_NANOS = Duration.ofMillis(500).toNanos();
 
   private record Detour(int server, Address address) {}
 
@@ -212,12 +216,22 @@ final class Attempt {
     return best;
   }
 
-  /** A cold member would have to read its disk, so it is left alone while another can answer. */
+  /**
+   * A cold member would have to read its disk, so it is left alone while another can answer, or
+   * soon will.
+   */
   private boolean isSpared(int server, Share share, ClusterMap map) {
     Group group = map.group(share.group());
     return ColdStandby.isCold(server, group, share.owner())
-        && (canAnswer(share.owner(), share, map)
+        && (soonCatchesUp(share)
+            || canAnswer(share.owner(), share, map)
             || canAnswer(ColdStandby.warmMember(group, share.owner()), share, map));
+  }
+
+  private boolean soonCatchesUp(Share share) {
+    return gather.lagging.has(share.group())
+        && waitedNanos(share) < COLD_READ_NANOS
+        && !isHopeless(share);
   }
 
   private boolean canAnswer(int server, Share share, ClusterMap map) {
@@ -250,21 +264,23 @@ final class Attempt {
         && (parent == null || !parent.isAwaiting(server, share));
   }
 
+  private void postponeOrGiveUp(Share share) {
+    postponedAtNanos = gather.ageNanos();
+    firstPostponedAtNanos = Math.min(firstPostponedAtNanos, postponedAtNanos);
+    (isHopeless(share) ? givenUp : postponed).add(share);
+  }
+
   /**
    * An outdated frame, or one of a deleted index, waits only for this node to get a newer map, with
    * which to search again. A share that a relay left out has been waited for already. A full queue
    * is no outage.
    */
-  private void postponeOrGiveUp(Share share) {
-    postponedAtNanos = gather.ageNanos();
-    firstPostponedAtNanos = Math.min(firstPostponedAtNanos, postponedAtNanos);
-    boolean hopeless =
-        ((gather.outdated || peers.map().hasDeleted(gather.frame.indexId())) && hasNewerMap())
-            || gather.cut.tiers() > 0
-            || gather.metFullQueue
-            || peers.outages.meet(gather.frame.indexId(), share)
-            || waitedNanos(share) >= peers.detector.patienceNanos();
-    (hopeless ? givenUp : postponed).add(share);
+  private boolean isHopeless(Share share) {
+    return ((gather.outdated || peers.map().hasDeleted(gather.frame.indexId())) && hasNewerMap())
+        || gather.cut.tiers() > 0
+        || gather.metFullQueue
+        || peers.outages.meet(gather.frame.indexId(), share)
+        || waitedNanos(share) >= peers.detector.patienceNanos();
   }
 
   /**

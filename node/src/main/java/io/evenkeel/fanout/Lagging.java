@@ -36,6 +36,11 @@ final class Lagging {
     }
   }
 
+  /** Whether some member of the group has refused for lagging. */
+  boolean has(int group) {
+    return groups.get(group);
+  }
+
   /** Whether any of those shares was left out though its group has no failure. */
   boolean explainsAny(List<Share> leftOut) {
     return !groups.isEmpty()

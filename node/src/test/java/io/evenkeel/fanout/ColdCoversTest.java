@@ -20,6 +20,8 @@ final class ColdCoversTest {
     OWNER_FROZEN,
     OWNER_SLOW,
     OWNER_SLOW_AND_WARM_DEAD,
+    OWNER_DEAD_AND_WARM_LAGS_BRIEFLY,
+    WARM_LAGS_FOR_GOOD,
     WARM_DEAD_TOO,
     WARM_FROZEN_TOO,
     WARM_REFUSES_TOO
@@ -52,6 +54,14 @@ final class ColdCoversTest {
       case WARM_DEAD_TOO, OWNER_SLOW_AND_WARM_DEAD -> rig.servers.get(warm).crash(false);
       case WARM_FROZEN_TOO -> rig.servers.get(warm).pause();
       case WARM_REFUSES_TOO -> rig.guards.put(warm, (asked, _, _) -> asked != group.id());
+      case OWNER_DEAD_AND_WARM_LAGS_BRIEFLY, WARM_LAGS_FOR_GOOD -> {
+        long until =
+            failure == Failure.WARM_LAGS_FOR_GOOD
+                ? Long.MAX_VALUE
+                : rig.world.nowNanos() + Duration.ofMillis(200).toNanos();
+        rig.laggingServers.add(warm);
+        rig.guards.put(warm, (asked, _, _) -> asked != group.id() || rig.world.nowNanos() > until);
+      }
       default -> {}
     }
 
