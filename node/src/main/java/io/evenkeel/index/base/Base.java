@@ -102,7 +102,7 @@ public sealed class Base extends Segment permits PagedOutBase {
 
   /**
    * The same slots in a {@link PagedOutBase}, which the caller then holds too. It is null if that
-   * would save no memory, or cannot be made for want of it.
+   * would save no memory.
    */
   public @Nullable Base pagedOut() throws IOException {
     BaseFile tail = file.tailFrom(idsAt);

@@ -93,8 +93,8 @@ final class BaseFile {
   }
 
   /**
-   * A new copy of its blocks from the one with that place on. It is null if that is the first, if
-   * there is no room, or if files are mapped, which lets Linux do the paging.
+   * A new copy of its blocks from the one with that place on. It is null if that is the first, or
+   * if files are mapped, which lets Linux do the paging.
    */
   @Nullable BaseFile tailFrom(long place) throws IOException {
     long from = place & -Packing.BLOCK_BYTES;
@@ -105,9 +105,7 @@ final class BaseFile {
       copy.skip(from);
       for (long at = from; at < bytes(); at += Packing.BLOCK_BYTES) {
         long length = Math.min(Packing.BLOCK_BYTES, bytes() - at);
-        if (!copy.add(memory.asSlice(at, length).asByteBuffer())) {
-          return null;
-        }
+        copy.add(memory.asSlice(at, length).asByteBuffer());
       }
       return new BaseFile(path, copy.take(), from, true, room);
     }

@@ -19,6 +19,7 @@ final class GrowingCopy implements AutoCloseable {
   private final long expectedBytes;
   private MemorySegment spare;
   private long bytes;
+  private boolean isTail;
 
   /** {@code expectedBytes} is its final length if that is known, and otherwise 0. */
   GrowingCopy(CopyRoom room, long expectedBytes) throws IOException {
@@ -33,7 +34,9 @@ final class GrowingCopy implements AutoCloseable {
    */
   boolean add(ByteBuffer block) throws IOException {
     long length = block.limit();
-    if (bytes % ASKING_BYTES == 0 && !room.has(Math.max(expectedBytes, bytes + length), bytes)) {
+    if (!isTail
+        && bytes % ASKING_BYTES == 0
+        && !room.has(Math.max(expectedBytes, bytes + length), bytes)) {
       return false;
     }
     MemorySegment part = spare.asSlice(bytes, length);
@@ -43,8 +46,12 @@ final class GrowingCopy implements AutoCloseable {
     return true;
   }
 
-  /** Leaves whole blocks without memory, so that they must never be read. */
+  /**
+   * Leaves whole blocks without memory, so that they must never be read. What follows is small and
+   * lets far more be freed, so it may use the reserve.
+   */
   void skip(long length) {
+    isTail = true;
     bytes += length;
   }
 

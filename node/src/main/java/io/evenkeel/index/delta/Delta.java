@@ -450,6 +450,11 @@ public final class Delta implements AutoCloseable {
     }
 
     @Override
+    public long bytesToFree() {
+      return region.usedBytes();
+    }
+
+    @Override
     public void retain() {
       region.retain();
     }

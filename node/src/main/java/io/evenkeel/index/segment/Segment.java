@@ -92,6 +92,11 @@ public abstract class Segment {
   /** About how much memory it takes. */
   public abstract long bytes();
 
+  /** The memory outside the heap that its fields take now, and give back once it is closed. */
+  public long bytesToFree() {
+    return isResident() ? bytes() : 0;
+  }
+
   /** Whether its fields can be read without a wait for the disk. */
   public boolean isResident() {
     return true;

@@ -5,7 +5,6 @@ import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Layout;
 import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.segment.LiveSegment;
-import io.evenkeel.index.segment.Segment;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Parallel;
 import io.evenkeel.runtime.Platform;
@@ -27,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class BaseFolder {
   private static final Logger LOG = LoggerFactory.getLogger(BaseFolder.class);
-  private static final int IDS_AND_ROWS_ONE_IN = 16;
 
   private final Path path;
   private final Layout layout;
@@ -93,19 +91,13 @@ final class BaseFolder {
     return Base.fits(bytesOfFold(sources) * 5 / 4);
   }
 
-  /** Whether it is likely to fit once they have gone. Its ids and rows come before that. */
+  /** Whether it is likely to fit once they have gone. */
   static boolean fitsInPlaceOf(List<LiveSegment> sources) {
-    long bytes = bytesOfFold(sources);
-    return Base.fits(Math.max(bytes - freedBy(sources), bytes / IDS_AND_ROWS_ONE_IN));
+    return Base.fits(bytesOfFold(sources) - freedBy(sources));
   }
 
-  /** The memory of those that are bases. */
   static long freedBy(List<LiveSegment> sources) {
-    return sources.stream()
-        .map(LiveSegment::segment)
-        .filter(segment -> segment instanceof Base && segment.isResident())
-        .mapToLong(Segment::bytes)
-        .sum();
+    return sources.stream().mapToLong(live -> live.segment().bytesToFree()).sum();
   }
 
   private static long bytesOfFold(List<LiveSegment> sources) {

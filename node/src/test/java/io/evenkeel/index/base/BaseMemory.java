@@ -14,10 +14,10 @@ import java.util.function.LongSupplier;
 public final class BaseMemory {
   private BaseMemory() {}
 
-  /** Leaves no room for any further copy, until the result is run. */
+  /** Leaves no room for any further copy, whatever is freed, until the result is run. */
   public static Runnable exhaust() {
     CopyRoom real = CopyRoom.ofProcess;
-    CopyRoom.ofProcess = new CopyRoom(() -> -1, 0, real.maps());
+    CopyRoom.ofProcess = new CopyRoom(() -> Integer.MIN_VALUE, 0, real.maps());
     return () -> CopyRoom.ofProcess = real;
   }
 

@@ -157,6 +157,23 @@ class PagerTest {
   }
 
   @Test
+  void pagingOutNeedsNoMemory() throws IOException {
+    var limit = new AtomicLong(Integer.MAX_VALUE);
+    Runnable restore = BaseMemory.limit(limit::get);
+    try {
+      largeBaseInMemory();
+      limit.set(0);
+      residence = Residence.ON_DISK;
+
+      settle(Duration.ofMinutes(1));
+
+      assertThat(base().isResident()).isFalse();
+    } finally {
+      restore.run();
+    }
+  }
+
+  @Test
   void aLoadPagesOutTheSmallBasesThatItFinds() throws IOException {
     residence = Residence.IN_MEMORY;
     settle(Duration.ZERO);
@@ -273,7 +290,7 @@ class PagerTest {
     Runnable restore = BaseMemory.limit(limit::get);
     try {
       Segment source = largeBaseInMemory();
-      limit.set(source.bytes() * 5 / 4);
+      limit.set(0);
       addAndFold(4 * LISTINGS);
 
       assertThat(shelf.segments().getFirst().segment()).isSameAs(source);
