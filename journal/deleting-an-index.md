@@ -61,6 +61,8 @@ Each variant deleted 90 indexes, half by `remove_index`, in three alternating ro
 | **The same, and announces** | 5 | 1 | 0 | 48 to 86 ms |
 
 No second try was refused. Three of the last six refusals were a new router's first deletion. With the machine overloaded, the last variant was refused in 7 of 30 under single writes, and in 9 of 60 while the feed's router was new. At 10 writes a second it was refused in none of 30.
+A router's first deletion was refused in all 4 of 4 further tries on the overloaded machine. Rehearsing its first steps at the router's start left that at 4 of 4, and was dropped.
+An index that is being restored gets no seal, or the restore's own writes would pass the deletion that is to stop it.
 On thousands of servers the announcement will often take over 10 ms, so the second try will be the usual one there. That was not measured.
 
 The last is the default: a refusal is seen and can be mended by a retry, and a loss is neither. The first remains as `evenkeel.deleteUnderFeeds`, for programs that cannot retry.

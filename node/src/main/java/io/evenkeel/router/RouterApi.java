@@ -71,12 +71,7 @@ import java.util.stream.Stream;
  * A router's endpoints and all that is behind them, without its sockets. A real router and a
  * simulated one are wired by the same code.
  */
-public record RouterApi(
-    List<Route> routes,
-    Tasks tasks,
-    Searcher searcher,
-    Traffic searches,
-    Runnable deletionRehearsal) {
+public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traffic searches) {
   private static final Duration SLOW_SEARCH =
       Duration.ofMillis(Long.getLong("evenkeel.slowSearchMillis", 100));
 
@@ -198,8 +193,7 @@ public record RouterApi(
             .map(route -> route.refusing(contact::hasHeld))
             .map(route -> route.within(age -> contact.permit(age).and(departure.permit())))
             .toList();
-    return new RouterApi(
-        routes, tasks, searcher, searches, () -> indexes.rehearseDeletion(documents));
+    return new RouterApi(routes, tasks, searcher, searches);
   }
 
   private static List<CompletableFuture<Boolean>> someGroupsAnswers(

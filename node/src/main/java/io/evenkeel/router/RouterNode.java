@@ -9,9 +9,11 @@ import io.evenkeel.http.HttpSettings;
 import io.evenkeel.http.HttpWarmUp;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.net.NettyNetwork;
+import io.evenkeel.rest.Traffic;
 import io.evenkeel.rest.cluster.Monitoring;
 import io.evenkeel.rest.search.DressRehearsal;
 import io.evenkeel.rest.search.MockSearches;
+import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.DetourNetwork;
@@ -77,7 +79,7 @@ public final class RouterNode implements AutoCloseable {
               departure,
               new Storage(node.settings()),
               InstantSource.system());
-      rehearse(settings, api);
+      rehearse(settings, api.searcher(), api.searches());
       HttpServer http = HttpServer.start(settings, api.routes(), workers, memory, departure);
       return new RouterNode(network, threads, http, api.tasks());
     } catch (IOException | RuntimeException e) {
@@ -87,14 +89,14 @@ public final class RouterNode implements AutoCloseable {
     }
   }
 
-  private static void rehearse(HttpSettings settings, RouterApi api) throws IOException {
+  private static void rehearse(HttpSettings settings, Searcher searcher, Traffic clients)
+      throws IOException {
     if (REHEARSAL.isPositive()) {
       var searches = new MockSearches();
       int count =
           HttpWarmUp.run(settings.security(), searches.script(REHEARSED_SEARCHES), REHEARSAL);
       LOG.info("Warmed up on {} made-up searches", count);
-      new DressRehearsal(api.searcher(), api.searches(), settings.security()).start();
-      Thread.startVirtualThread(api.deletionRehearsal());
+      new DressRehearsal(searcher, clients, settings.security()).start();
     }
   }
 

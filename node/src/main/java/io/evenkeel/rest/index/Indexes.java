@@ -12,7 +12,6 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Intent;
 import io.evenkeel.map.Outcome;
-import io.evenkeel.map.Seal;
 import io.evenkeel.map.Wish;
 import io.evenkeel.replication.Condition.NoIndex;
 import io.evenkeel.replication.Condition.Unchanged;
@@ -22,12 +21,10 @@ import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.WritableVersions;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.wire.Hashes;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +32,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -413,27 +409,6 @@ public final class Indexes {
     try (var deletion = new Deletion(coordination, documents, request.arrived())) {
       deletion.announce(toSealAsFarAsKnown(plan, deletion), permit);
       change(intent, permit, plan, command -> deletion.sealed(command, intent, permit));
-    }
-  }
-
-  /**
-   * Takes a deletion's first steps, which change nothing, for an index that cannot exist. Java
-   * would take so long to load their code that a feed passed this router's first real one. Blocks.
-   */
-  public void rehearseDeletion(DocumentClient documents) {
-    Predicate<ClusterMap> ready = map -> map.laidOut() && map.featureLevel() >= Seal.LEVEL;
-    while (!ready.test(coordination.map())) {
-      var _ = coordination.await(ready, Duration.ofMinutes(1));
-    }
-    var now = new Arrived(Platform.nanoTime(), 0);
-    IndexExpression all = IndexExpression.of(List.of("*")).withoutAliases().withUnrestored();
-    var _ = new Intent(now, Wishes.toDelete(all.parts()));
-    try (var deletion = new Deletion(coordination, documents, now)) {
-      var _ =
-          toSealAsFarAsKnown(
-              change -> all.select(change.before()).forEach(change::delete), deletion);
-      deletion.announce(List.of(0L), Permit.ALWAYS);
-      Platform.parkNanos(Seal.NOTICE.toNanos());
     }
   }
 
