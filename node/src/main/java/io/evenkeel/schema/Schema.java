@@ -71,7 +71,6 @@ public final class Schema {
   private final List<Glob> unshown;
   private final DynamicTemplates templates;
   private final @Nullable String novelty;
-  private final boolean hasCompletions;
   private final int mostNestedObjects;
   private final int resultWindow;
   private final int edition;
@@ -102,7 +101,6 @@ public final class Schema {
     unshown = whole.unshown;
     templates = whole.templates;
     novelty = whole.novelty;
-    hasCompletions = whole.hasCompletions;
     mostNestedObjects = whole.mostNestedObjects;
     resultWindow = whole.resultWindow;
     edition = whole.edition;
@@ -183,7 +181,6 @@ public final class Schema {
             .filter(Mapped.Leaf.class::isInstance)
             .map(Mapped.Leaf.class::cast)
             .toList();
-    hasCompletions = leaves.stream().anyMatch(leaf -> leaf.type() instanceof FieldType.Completion);
     mostNestedObjects = IndexSettings.mostNestedObjects(definition.path("settings"));
     resultWindow = IndexSettings.resultWindow(definition.path("settings"));
     edition = definition.path("edition").asInt();
@@ -459,12 +456,11 @@ public final class Schema {
 
   /**
    * As {@link #analyse}, from the {@linkplain Checked#analysis check's analysis} unless that is
-   * empty, an earlier edition's, or of another Java or Lucene. Nor is it used where there are
-   * completions, since a router whose newest feature level is 15 leaves out those without terms.
+   * empty, an earlier edition's, or of another Java or Lucene.
    */
   public AnalysedListing analyse(byte[] source, int mappingVersion, byte[] analysis) {
     AnalysedListing shipped =
-        analysis.length > 0 && wasSearchedAt(mappingVersion) && !hasCompletions
+        analysis.length > 0 && wasSearchedAt(mappingVersion)
             ? AnalysisPacker.OF_PROCESS.unpack(analysis)
             : null;
     return shipped != null ? shipped : analyse(source, mappingVersion);
