@@ -12,6 +12,7 @@ import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,13 @@ public record Rerun(
     var wordless = new TreeMap<String, Double>();
     findWordless(source, "", schema, wordless);
     return new Rerun(text.source(), params, context.index(), context.nowMillis(), wordless);
+  }
+
+  /** The same, where the result may differ only in the fields whose paths pass a test. */
+  public Rerun confinedTo(Predicate<String> paths) {
+    var fewer = new TreeMap<>(wordless);
+    fewer.keySet().removeIf(paths.negate());
+    return new Rerun(script, params, index, nowMillis, fewer);
   }
 
   private static void findWordless(
@@ -144,7 +152,8 @@ public record Rerun(
     Double greatest = wordless.get(path);
     if (greatest == null || checked.isMissingNode()) {
       // Decimals that are equal but spelled apart are different keywords.
-      return value.equals(checked) && value.toString().equals(checked.toString());
+      return value.equals(checked)
+          && (value.isTextual() || value.toString().equals(checked.toString()));
     }
     return value.equals(checked)
         || value.equals(old)

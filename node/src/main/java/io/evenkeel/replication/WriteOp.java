@@ -213,6 +213,7 @@ public record WriteOp(
 
   /** The same with a source of the same words, which was made from that version. */
   WriteOp rebased(Listing stored, byte[] newSource) {
+    var version = new Condition.IfSeqNo(stored.seqNo(), stored.term());
     return new WriteOp(
         kind,
         indexId,
@@ -221,10 +222,10 @@ public record WriteOp(
         newSource,
         words,
         Change.UNANALYSED,
-        new Condition.IfSeqNo(stored.seqNo(), stored.term()),
+        version,
         needsNewestMapping,
         arrival,
-        basis,
+        basis == null ? null : version,
         null);
   }
 

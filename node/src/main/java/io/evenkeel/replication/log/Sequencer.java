@@ -66,6 +66,7 @@ final class Sequencer {
   private final List<Edit> edits = new ArrayList<>();
   private final List<byte[]> analyses = new ArrayList<>();
   private final List<Fold> folds = new ArrayList<>();
+  private final Reruns reruns = new Reruns();
   private final Set<String> decided = new HashSet<>();
   private final Set<String> passedOver = new HashSet<>();
 
@@ -182,7 +183,7 @@ final class Sequencer {
     }
     long hash = Hashes.of(sent.id());
     Listing before = stored(sent, hash);
-    WriteOp op = Rerun.on(before, sent);
+    WriteOp op = reruns.on(before, sent);
     replacedBytes += Rerun.cost(sent);
     var id = new ListingId(op.indexId(), op.id());
     if (decided.add(op.id()) && isOvertaken(id)) {
@@ -317,7 +318,7 @@ final class Sequencer {
       Listing latest =
           versionAfter(replaced, footprint, run.last, hash, seqNo, Owner.of(Owner.NOBODY));
       cost += Rerun.cost(run.following.getFirst());
-      WriteOp next = Rerun.on(latest, run.following.getFirst());
+      WriteOp next = reruns.on(latest, run.following.getFirst());
       Footprint left = footprint.after(footstep(run.last), latest.stamps());
       if (refused.contains(next.chain()) || !isInTime(next, left)) {
         break;
@@ -384,7 +385,7 @@ final class Sequencer {
       }
       bytes += before == null ? 0 : before.sourceLength();
       bytes += Rerun.cost(op);
-      op = Rerun.on(before, op);
+      op = reruns.on(before, op);
       if (Versions.allow(op, before)
           && isInTime(op, footprintOf(op, before))
           && !isWordless(op, before)) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Rerun;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.Limits;
@@ -19,13 +20,14 @@ import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One try of a scoped user's write. Both the stored listing and the new one must be the user's, and
  * the hidden fields stay as they are. The leader applies it only on top of the version that was
- * judged here.
+ * judged here, or of one that would be judged alike.
  *
  * @param stored whole, or null if there is none
  */
@@ -51,6 +53,16 @@ record FencedWrite(Fence fence, String id, @Nullable Listing stored) {
     return stored == null
         ? WriteOp.NO_LISTING
         : new Condition.IfSeqNo(stored.seqNo(), stored.term());
+  }
+
+  /**
+   * A rerun that is safe on the whole of any later version, or null. Its script must keep to fields
+   * that the fence {@linkplain Fence#ignores ignores}, and its result must equal the checked one in
+   * all others. So that version equals it there too, and is the user's.
+   */
+  @Nullable Rerun confined(Rerun rerun, @Nullable Set<String> touched) {
+    Rerun confined = rerun.confinedTo(fence::ignores);
+    return touched != null && confined.wordless().keySet().containsAll(touched) ? confined : null;
   }
 
   /** The source to store for the one that the user gave: with the stored hidden fields. */

@@ -209,9 +209,7 @@ final class PendingAction {
 
   /** A reply that shows the listing must show what was stored. */
   private boolean mayRerun() {
-    return action.condition() instanceof Condition.None
-        && (shown == null || !shown.enabled())
-        && index().fence() == null;
+    return action.condition() instanceof Condition.None && (shown == null || !shown.enabled());
   }
 
   private int mostRetries() {
@@ -299,6 +297,9 @@ final class PendingAction {
       if (made.writes() && mayRerun()) {
         rerun =
             Rerun.of(made.script().text(), made.context(), made.edit().source(), index().schema());
+        if (rerun != null && fenced != null) {
+          rerun = fenced.confined(rerun, made.edit().touched());
+        }
       }
     }
     if (after == null && confirmsNoop) {

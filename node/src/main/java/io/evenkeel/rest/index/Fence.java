@@ -12,6 +12,7 @@ import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.parse.Circumstances;
 import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.FieldsRead;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
@@ -22,6 +23,7 @@ import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Surrogates;
@@ -244,6 +246,19 @@ public final class Fence {
           "[" + listing.id() + "]: this router has yet to learn of a new mapping. Try again");
     }
     return Recheck.hit(whole.schema(), Plan.of(filter(), 0), listing) != null;
+  }
+
+  /**
+   * Whether a field holds only plain values, which the user sees and the filter does not rest on.
+   */
+  public boolean ignores(String path) {
+    Mapped.Leaf field = whole.schema().field(path);
+    return field != null
+        && field.subFields().isEmpty()
+        && field.copyTo().isEmpty()
+        && !field.ignoreMalformed()
+        && hidden().stream().noneMatch(glob -> glob.covers(path))
+        && !FieldsRead.by(List.of(filter())).test(path);
   }
 
   /** Whether the filter leaves room for some listing of that id. */

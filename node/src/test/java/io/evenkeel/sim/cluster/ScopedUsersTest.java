@@ -19,9 +19,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -639,6 +641,61 @@ class ScopedUsersTest {
             }
           }
           run.cluster.servers.getFirst().startIfDown();
+        });
+  }
+
+  @Test
+  void aBusyCounterTakesNoTurnForEachConflict() {
+    String click = "POST /mixed/_update/a1 {'script': 'ctx._source.bid++'}";
+    play(
+        () -> {
+          long start = run.world.nowNanos();
+          ok(ACME, click);
+          long alone = run.world.nowNanos() - start;
+          start = run.world.nowNanos();
+          var clicks = IntStream.range(0, 100).mapToObj(i -> send(i % 2, ACME, click)).toList();
+
+          assertThat(clicks).extracting(each -> each.get().status()).containsOnly(200);
+          assertThat(run.world.nowNanos() - start).as("simulated time").isLessThan(20 * alone);
+          JsonNode stored = ok(Caller.LOCAL, "GET /mixed/_source/a1");
+          assertThat(stored.path("bid").asInt()).isEqualTo(102);
+          assertThat(stored.toString()).contains("secret1", "gold", "s1");
+        });
+  }
+
+  /** The admin's write is last in any order, or else the script fails on it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'term': {'employer': 'acme'}} | birch | ctx._source.bid++
+          {'term': {'employer': 'acme'}} | birch | ctx._source.employer = `acme`; ctx._source.bid++
+          {'range': {'bid': {'lt': 50}}} | acme | ctx._source.bid++
+          {'term': {'employer': 'acme'}} | acme | ctx._source.bid += ctx._source.bid > 50 ? ctx._source.pay.secret : 1
+          {'term': {'employer': 'acme'}} | acme | ctx._source.bid += ctx._source.pay.secret ?: 1 / (70 - ctx._source.bid)
+          """)
+  void aLeaderRunsNoScriptAgainOnAnothersListingOrOnHiddenFields(
+      String filter, String laterEmployer, String script) {
+    Caller scoped = user(filter, HIDDEN, "mixed");
+    String listing = "{'employer': '%s', 'bid': %d, 'pay': {'shown': 1, 'secret': 5}}";
+    String later = listing.formatted(laterEmployer, 70);
+    play(
+        () -> {
+          var random = new Random(2);
+          for (int i = 0; i < 40; i++) {
+            String put = "PUT /mixed/_doc/r" + i + " ";
+            ok(Caller.LOCAL, put + listing.formatted("acme", 1));
+            Supplier<Answer> taking = send(1, Caller.LOCAL, put + later);
+            run.world.runFor(Duration.ofNanos(random.nextInt(3_000_000)));
+            String update = "POST /mixed/_update/r%d {'script': '%s'}".formatted(i, script);
+
+            assertThat(send(0, scoped, update).get().status()).isIn(200, 400, 403, 429);
+            if (taking.get().status() < 300) {
+              assertThat(ok(Caller.LOCAL, "GET /mixed/_source/r" + i)).isEqualTo(json(later));
+            }
+          }
         });
   }
 
