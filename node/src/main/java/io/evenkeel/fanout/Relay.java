@@ -8,7 +8,6 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.wire.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -124,13 +123,7 @@ public final class Relay {
   }
 
   private Reply reply(AskRange ask, FanOut fanOut, Merged merged, int[] places, long arrivedNanos) {
-    byte[] all = merged.answers().bytes();
-    int[] offsets = merged.offsets();
-    var own = new ByteWriter(all.length);
-    for (int place : places) {
-      own.writeRaw(all, offsets[place], offsets[place + 1] - offsets[place]);
-    }
-    var answers = new PackedAnswers(own.toByteArray(), merged.answers().glossary());
+    PackedAnswers answers = merged.answers().only(merged.offsets(), places);
     return new Reply(
             answers.bytes(),
             answers.supplement(ask.known()),

@@ -33,6 +33,22 @@ public record PackedAnswers(byte[] bytes, Glossary glossary) {
     return offsets;
   }
 
+  /** The answers at those places, in that order, given their {@link #offsets}. */
+  public PackedAnswers only(int[] offsets, int[] places) {
+    int length = 0;
+    for (int place : places) {
+      length = Math.addExact(length, offsets[place + 1] - offsets[place]);
+    }
+    byte[] own = new byte[length];
+    for (int i = 0, at = 0; i < places.length; i++) {
+      int from = offsets[places[i]];
+      int size = offsets[places[i] + 1] - from;
+      System.arraycopy(bytes, from, own, at, size);
+      at += size;
+    }
+    return new PackedAnswers(own, glossary);
+  }
+
   /** What an asker who knows that much of the glossary needs to read these answers. */
   public Glossary.Supplement supplement(Glossary.Known known) {
     return glossary.beyond(known, this::forEachKey);
