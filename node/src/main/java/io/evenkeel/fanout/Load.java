@@ -3,9 +3,11 @@ package io.evenkeel.fanout;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 
+import com.carrotsearch.hppc.FloatArrayList;
 import io.evenkeel.runtime.Tunable;
 import io.evenkeel.wire.Since;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
@@ -40,6 +42,10 @@ record Load(
 
   /** A cover costs more than its owner's work, so neighbours can make up for few servers. */
   private static final int SERVERS_PER_SLOW = 8;
+
+  private static final Comparator<Load> SLOWEST_FIRST = comparingDouble(Load::capacity);
+  private static final Comparator<Load> LEAST_OTHERS_FIRST =
+      comparingLong(load -> load.others.perSecond());
 
   Load {
     slack = Objects.requireNonNullElse(slack, 0f);
@@ -98,30 +104,54 @@ record Load(
     if (peers.isEmpty()) {
       return UNKNOWN;
     }
-    List<Load> slowestFirst = peers.stream().sorted(comparingDouble(Load::capacity)).toList();
-    List<Demand> demands =
-        peers.stream().map(Load::others).sorted(comparingLong(Demand::perSecond)).toList();
-    List<Float> servers = new ArrayList<>();
-    slowestFirst.forEach(
-        each -> servers.addAll(each.range.isEmpty() ? List.of(each.capacity) : each.range));
-    servers.sort(null);
+    Load[] sorted = peers.toArray(Load[]::new);
+    Arrays.sort(sorted, SLOWEST_FIRST);
+    Load slow = sorted[unrelieved(sorted.length)];
+    peers.toArray(sorted);
+    Arrays.sort(sorted, LEAST_OTHERS_FIRST);
+    float[] servers = capacities(peers);
     return new Load(
-        unrelieved(servers),
-        unrelieved(slowestFirst).busyThreads,
-        unrelieved(slowestFirst).threads,
-        demands.get((peers.size() - 1) / 2),
-        fromRelays ? List.of() : servers,
+        servers[unrelieved(servers.length)],
+        slow.busyThreads,
+        slow.threads,
+        sorted[(sorted.length - 1) / 2].others,
+        fromRelays ? List.of() : boxed(servers),
         (int) -median(peers, each -> -each.stride),
         (float) median(peers, Load::slack));
   }
 
-  /** The lower one, if there are two. */
-  static double median(List<Load> loads, ToDoubleFunction<Load> figure) {
-    return loads.stream().mapToDouble(figure).sorted().toArray()[(loads.size() - 1) / 2];
+  /** Those of all their servers, in order. A root may have thousands, every few milliseconds. */
+  private static float[] capacities(List<Load> peers) {
+    var all = new FloatArrayList(peers.size());
+    for (Load peer : peers) {
+      if (peer.range.isEmpty()) {
+        all.add(peer.capacity);
+      }
+      for (int i = 0; i < peer.range.size(); i++) {
+        all.add(peer.range.get(i));
+      }
+    }
+    float[] sorted = all.toArray();
+    Arrays.sort(sorted);
+    return sorted;
   }
 
-  private static <T> T unrelieved(List<T> slowestFirst) {
-    int count = slowestFirst.size();
-    return slowestFirst.get(Math.min((count - 1) / 2, Math.max(1, count / SERVERS_PER_SLOW)));
+  private static List<Float> boxed(float[] figures) {
+    var boxed = new Float[figures.length];
+    Arrays.setAll(boxed, i -> figures[i]);
+    return Arrays.asList(boxed);
+  }
+
+  /** The lower one, if there are two. */
+  static double median(List<Load> loads, ToDoubleFunction<Load> figure) {
+    double[] figures = new double[loads.size()];
+    Arrays.setAll(figures, i -> figure.applyAsDouble(loads.get(i)));
+    Arrays.sort(figures);
+    return figures[(figures.length - 1) / 2];
+  }
+
+  /** Its place among so many, the slowest first. */
+  private static int unrelieved(int count) {
+    return Math.min((count - 1) / 2, Math.max(1, count / SERVERS_PER_SLOW));
   }
 }
