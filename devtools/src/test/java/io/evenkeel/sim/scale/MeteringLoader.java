@@ -55,6 +55,9 @@ final class MeteringLoader extends ClassLoader {
   /** How often tables call these depends on identity hashes, which differ between runs. */
   private static final Set<String> UNMETERED_METHODS = Set.of("equals", "hashCode", "<clinit>");
 
+  private static final Set<String> UNREPEATABLE =
+      Set.of("java/util/Set.copyOf", "java/util/Map.copyOf", "java/lang/System.identityHashCode");
+
   private static final ClassDesc STEPS = ClassDesc.of(Steps.class.getName());
   private static final ClassDesc REPEATABLE = ClassDesc.of(Repeatable.class.getName());
 
@@ -105,9 +108,8 @@ final class MeteringLoader extends ClassLoader {
 
   private static void makeRepeatable(CodeBuilder code, CodeElement element) {
     if (element instanceof InvokeInstruction call
-        && call.name().equalsString("copyOf")
-        && Set.of("java/util/Set", "java/util/Map").contains(call.owner().asInternalName())) {
-      code.invokestatic(REPEATABLE, "copyOf", call.typeSymbol());
+        && UNREPEATABLE.contains(call.owner().asInternalName() + "." + call.name().stringValue())) {
+      code.invokestatic(REPEATABLE, call.name().stringValue(), call.typeSymbol());
     } else {
       code.with(element);
     }
