@@ -110,6 +110,9 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Whether to decode the bytes that are waiting. If not, the decoder is told when to go on. */
   boolean wantsInput() {
     paused = !hasRoom();
+    if (paused) {
+      reads.paused();
+    }
     forHeaders.runWhile(!paused && arriving == null);
     return !paused;
   }
@@ -140,14 +143,14 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (message instanceof HttpContent content) {
       exchange.read(content.content(), content instanceof LastHttpContent);
       if (content instanceof LastHttpContent) {
-        exchange.bodyCame(reads::arrived);
+        exchange.bodyCame(reads);
         endBody();
       }
     }
   }
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
-    var exchange = new HttpExchange(head, reads.arrived(), limits, context.alloc());
+    var exchange = new HttpExchange(head, limits, context.alloc());
     unanswered.add(exchange);
     arriving = exchange;
     forHeaders.reset();
@@ -157,6 +160,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (exchange.isWork()) {
         working = true;
       }
+      exchange.headCame(reads);
       owesContinue = HttpUtil.is100ContinueExpected(head);
       forCredentials.runWhile(!gate.hasAdmitted());
     }
@@ -175,10 +179,10 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void endBody() {
     closing |= arriving != null && !arriving.keepsAlive();
+    reads.requestEnded(arriving != null && arriving.isReadOnly());
     arriving = null;
     owesContinue = false;
     forBody.reset();
-    reads.requestEnded();
   }
 
   @Override

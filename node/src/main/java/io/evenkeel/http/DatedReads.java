@@ -15,6 +15,9 @@ import java.util.function.Supplier;
  * Knows when the bytes that a connection is reading reached this machine. After a stall that is
  * long ago. The kernel must be asked before the first read: that makes room for the rest of a large
  * request, which then looks new. Only an allocator is called so early.
+ *
+ * <p>A search needs no date. So where one is likely, the first read is too small to make room, and
+ * nothing has stalled, the kernel is asked only once the bytes turn out to be anything else.
  */
 @SuppressWarnings("deprecation") // Netty's own interface returns the deprecated Handle.
 final class DatedReads implements RecvByteBufAllocator {
@@ -23,6 +26,9 @@ final class DatedReads implements RecvByteBufAllocator {
 
   /** A round that takes no longer puts a date out by less than the kernel's tick does. */
   private static final long STALL_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** Linux opens a closed window only for several times as much. */
+  private static final int SMALL_READ_BYTES = 2048;
 
   /** For how long no byte had come, at some time. */
   record Quiet(long atNanos, long forNanos) {
@@ -49,6 +55,11 @@ final class DatedReads implements RecvByteBufAllocator {
   /** Whether this round has read the end of a request. */
   private boolean pipelined;
 
+  private boolean dated = true;
+
+  /** Whether the last request changed nothing, and the connection has been read ever since. */
+  private boolean expectsSearch;
+
   /** How long this round's bytes had waited, and those of earlier rounds since the last request. */
   private long waitedNanos;
 
@@ -72,6 +83,7 @@ final class DatedReads implements RecvByteBufAllocator {
    * round.
    */
   Arrived arrived() {
+    date();
     long doubtNanos = 0;
     if (pipelined || Clock.SYSTEM.nowNanos() - roundNanos > STALL_NANOS) {
       long quiet = quietFor().toNanos();
@@ -81,10 +93,31 @@ final class DatedReads implements RecvByteBufAllocator {
   }
 
   /** Notes that the waits so far have held up no later request. */
-  void requestEnded() {
+  void requestEnded(boolean readOnly) {
+    expectsSearch = readOnly;
     heldNanos = 0;
     waitedNanos = 0;
     pipelined = true;
+  }
+
+  /** Notes that bytes are left waiting, which will be older than they then look. */
+  void paused() {
+    date();
+    expectsSearch = false;
+  }
+
+  private void date() {
+    if (dated) {
+      return;
+    }
+    Quiet quiet = Quiet.measure(Clock.SYSTEM, this::quietFor);
+    roundNanos = quiet.atNanos();
+    long waited = quiet.forNanos();
+    boolean prompt = roundNanos - waited - (cameNanos + waitedNanos) < PROMPT_NANOS;
+    heldNanos = prompt ? heldNanos + waitedNanos : 0;
+    waitedNanos = pipelined ? 0 : waited;
+    cameNanos = roundNanos - waited;
+    dated = true;
   }
 
   @Override
@@ -109,20 +142,33 @@ final class DatedReads implements RecvByteBufAllocator {
 
     @Override
     public void reset(ChannelConfig config) {
-      Quiet quiet = Quiet.measure(Clock.SYSTEM, DatedReads.this::quietFor);
-      roundNanos = quiet.atNanos();
-      long waited = quiet.forNanos();
-      boolean prompt = roundNanos - waited - (cameNanos + waitedNanos) < PROMPT_NANOS;
-      heldNanos = prompt ? heldNanos + waitedNanos : 0;
-      waitedNanos = waited;
-      cameNanos = roundNanos - waited;
       pipelined = false;
+      dated = false;
+      if (!expectsSearch
+          || guess() > SMALL_READ_BYTES
+          || !((IoThread) channel.eventLoop()).keepsUp()) {
+        date();
+      }
+      expectsSearch = false;
       super.reset(config);
     }
 
     @Override
+    public boolean continueReading() {
+      return datedIf(super.continueReading());
+    }
+
+    @Override
     public boolean continueReading(UncheckedBooleanSupplier mayHaveMore) {
-      return ((ExtendedHandle) delegate()).continueReading(mayHaveMore);
+      return datedIf(((ExtendedHandle) delegate()).continueReading(mayHaveMore));
+    }
+
+    /** The first read must be dated before any other, unless it ended a search and was the last. */
+    private boolean datedIf(boolean readsOn) {
+      if (readsOn || !expectsSearch) {
+        date();
+      }
+      return readsOn;
     }
   }
 }

@@ -3,6 +3,7 @@ package io.evenkeel.http;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Arrived;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
@@ -19,7 +20,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +69,10 @@ final class HttpExchange {
   private Caller caller = Caller.STRANGER;
   private Key key = Key.NONE;
   private String client = "";
-  private Arrived arrived;
+
+  /** Only that of a request that changes something is exact. */
+  private Arrived arrived = new Arrived(Clock.SYSTEM.nowNanos(), 0);
+
   private Phase phase = Phase.READING;
   private boolean keepAlive;
   private String routeName = "none";
@@ -77,8 +80,7 @@ final class HttpExchange {
   private @Nullable Accepted accepted;
   private @Nullable Reply reply;
 
-  HttpExchange(HttpRequest head, Arrived arrived, HttpLimits limits, ByteBufAllocator allocator) {
-    this.arrived = arrived;
+  HttpExchange(HttpRequest head, HttpLimits limits, ByteBufAllocator allocator) {
     this.limits = limits;
     this.allocator = allocator;
     claim = limits.memory().new Claim();
@@ -141,10 +143,17 @@ final class HttpExchange {
     }
   }
 
+  /** Takes the date of its head, once it has been admitted. */
+  void headCame(DatedReads reads) {
+    if (!isReadOnly()) {
+      arrived = reads.arrived();
+    }
+  }
+
   /** Takes the date of the bytes that ended its body. */
-  void bodyCame(Supplier<Arrived> end) {
+  void bodyCame(DatedReads reads) {
     if (accepted != null && accepted.route().isStreamed()) {
-      arrived = arrived.lastingUntil(end.get());
+      arrived = arrived.lastingUntil(reads.arrived());
     }
   }
 

@@ -23,10 +23,13 @@ final class IoThread extends SingleThreadIoEventLoop {
   /** Up to this many in flight, there is too little to gather. */
   private static final int LEAST_REQUESTS = 16;
 
+  private static final long PROMPT_PASSES_NANOS = 20_000_000;
+
   private final IoThreads group;
   private final IoStallWatch stalls = new IoStallWatch(Clock.SYSTEM);
   private int inFlight;
   private long lastPassNanos;
+  private long lastPollNanos;
 
   IoThread(IoThreads parent, Executor executor, IoHandlerFactory handlers) {
     super(parent, executor, handlers);
@@ -60,6 +63,11 @@ final class IoThread extends SingleThreadIoEventLoop {
     };
   }
 
+  /** Whether the bytes that it reads now came within the last few milliseconds. */
+  boolean keepsUp() {
+    return System.nanoTime() - lastPollNanos < PROMPT_PASSES_NANOS;
+  }
+
   void requestStarted() {
     inFlight++;
   }
@@ -76,7 +84,9 @@ final class IoThread extends SingleThreadIoEventLoop {
       long gap = Math.min(MAX_GAP_NANOS, (requests - LEAST_REQUESTS) * NANOS_PER_REQUEST);
       LockSupport.parkNanos(lastPassNanos + gap - System.nanoTime());
     }
+    long pollNanos = System.nanoTime();
     int handled = super.runIo();
+    lastPollNanos = pollNanos;
     lastPassNanos = System.nanoTime();
     return handled;
   }

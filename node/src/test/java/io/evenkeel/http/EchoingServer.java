@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.rest.RawJson;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import java.io.ByteArrayOutputStream;
@@ -57,6 +58,8 @@ abstract class EchoingServer {
             Route.immediate("busy", Role.READ, EchoingServer::busy).on("GET", "/_busy/{mark}"),
             Route.probe("ready", "/_ready", () -> !departure.hasBegun()),
             Route.of("permit", Role.WRITE, this::holdPermit).on("POST", "/_permit"),
+            Route.immediate("age", Role.WRITE, EchoingServer::ageMillis).on("POST", "/_age"),
+            Route.immediate("stall", Role.READ, this::stall).on("GET", "/_stall"),
             Route.of("slow_read", Role.READ, _ -> hold()).on("GET", "/_slow"),
             Route.of("slow_write", Role.WRITE, _ -> hold()).on("POST", "/_slow").body(LIMIT),
             Route.blocking(
@@ -86,6 +89,17 @@ abstract class EchoingServer {
     LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
     return RestResponse.text(
         200, request.params().require("mark") + " " + Thread.currentThread().getName());
+  }
+
+  private static RestResponse ageMillis(RestRequest request) {
+    long nanos = Clock.SYSTEM.nowNanos() - request.arrived().nanos();
+    return RestResponse.text(200, Long.toString(nanos / 1_000_000));
+  }
+
+  /** Holds up the thread that serves the connection until the test lets it go on. */
+  private RestResponse stall(RestRequest request) {
+    hold().join();
+    return RestResponse.text(200, "");
   }
 
   static RestResponse large(RestRequest request) {
