@@ -111,8 +111,13 @@ public sealed class Base extends Segment permits PagedOutBase {
 
   /** Whether memory now has room to open bases of that many bytes. */
   public static boolean fits(long bytes) {
+    return fits(bytes, 0);
+  }
+
+  /** The same, once so much has been freed. */
+  public static boolean fits(long bytes, long freedBytes) {
     CopyRoom room = CopyRoom.ofProcess;
-    return room.maps() || room.has(bytes, 0);
+    return room.maps() || room.has(bytes, freedBytes);
   }
 
   /** Throws unless memory has room to open all the bases in some folders, without reading them. */

@@ -93,7 +93,7 @@ final class BaseFolder {
 
   /** Whether it is likely to fit once they have gone. */
   static boolean fitsInPlaceOf(List<LiveSegment> sources) {
-    return Base.fits(bytesOfFold(sources) - freedBy(sources));
+    return Base.fits(bytesOfFold(sources), freedBy(sources));
   }
 
   static long freedBy(List<LiveSegment> sources) {

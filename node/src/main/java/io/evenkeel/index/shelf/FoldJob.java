@@ -148,7 +148,7 @@ final class FoldJob {
 
   /** Whether memory has room for it, but only once they have gone. */
   private boolean mustReplaceSources(Base base) {
-    return !Base.fits(base.bytes()) && Base.fits(base.bytes() - BaseFolder.freedBy(sources));
+    return !Base.fits(base.bytes()) && Base.fits(base.bytes(), BaseFolder.freedBy(sources));
   }
 
   /** Searches are to find it in memory. If it does not fit, its sources stay. */

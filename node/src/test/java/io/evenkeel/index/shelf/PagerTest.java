@@ -290,7 +290,7 @@ class PagerTest {
     Runnable restore = BaseMemory.limit(limit::get);
     try {
       Segment source = largeBaseInMemory();
-      limit.set(0);
+      limit.set(-4 * source.bytes()); // Others have taken more than the delta would give back.
       addAndFold(4 * LISTINGS);
 
       assertThat(shelf.segments().getFirst().segment()).isSameAs(source);
