@@ -74,6 +74,10 @@ public final class RecentSearches {
     QuerySpan span = QuerySpan.in(body);
     Template template = span == null ? null : template(parser, registry, span.rest(body));
     if (span != null && template != null) {
+      SearchParser.Read common = parser.readCommon(body, span, template);
+      if (common != null) {
+        return common;
+      }
       try {
         JsonNode query = StrictJson.object(body, span.from(), span.to(), "parsing_exception");
         return parser.read(template.with(query), template);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.aggs.AggregationParser;
 import io.evenkeel.query.aggs.Aggregations;
 import io.evenkeel.query.parse.Circumstances;
+import io.evenkeel.query.parse.CommonQueries;
 import io.evenkeel.query.parse.Expansions;
 import io.evenkeel.query.parse.Nesting;
 import io.evenkeel.query.parse.ParseContext;
@@ -172,6 +173,27 @@ public record SearchParser(
           ParseContext context = newContext();
           Options options = ParseContext.options(json, "search");
           return new Read(search(context, options, null, template), context);
+        });
+  }
+
+  /** The same for a body of which that is the template, or null unless its query is common. */
+  @Nullable Read readCommon(byte[] body, QuerySpan span, Template template) {
+    if (!template.leavesHitsToQuery()) {
+      return null;
+    }
+    return Budget.run(
+        Budget.For.QUERY,
+        beforeAutomaton,
+        () -> {
+          ParseContext context = newContext();
+          Node query = CommonQueries.read(context, body, span.from(), span.to());
+          if (query == null || context.needsMoreThanAPlan()) {
+            return null;
+          }
+          SearchRequest page = template.request();
+          var basis = new ScoreBasis(context.newestField(), context.weighsTerms(), 0);
+          return new Read(
+              page.withQuery(forHits(query, page.plan().scored()), null, basis), context);
         });
   }
 

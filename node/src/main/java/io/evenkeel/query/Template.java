@@ -11,6 +11,11 @@ import io.evenkeel.schema.json.StrictJson;
  * @param json which must not be changed
  */
 record Template(ObjectNode json, SearchRequest request) {
+  /** Whether nothing but the query decides the hits and their scores. */
+  boolean leavesHitsToQuery() {
+    return !json.has("post_filter") && !json.has("rescore") && !json.has("min_score");
+  }
+
   ObjectNode with(JsonNode query) {
     ObjectNode whole = StrictJson.newObject();
     whole.setAll(json);

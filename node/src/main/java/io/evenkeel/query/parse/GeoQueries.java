@@ -23,14 +23,23 @@ public final class GeoQueries {
   private GeoQueries() {}
 
   static Node distance(ParseContext context, Options options) {
-    double meters = Units.meters(options.text("distance"));
-    if (meters == 0) {
-      throw options.error("[distance] must be greater than zero");
-    }
+    double meters = radius(options.text("distance"), options);
     options.choice("distance_type", Measure.ARC); // As in OpenSearch, a radius is always an arc.
     boolean ignoreUnmapped = common(options);
     String path = options.soleRemaining("field");
-    GeoPoint centre = GeoPoint.parse(options.require(path));
+    return within(context, path, GeoPoint.parse(options.require(path)), meters, ignoreUnmapped);
+  }
+
+  static double radius(String distance, Options options) {
+    double meters = Units.meters(distance);
+    if (meters == 0) {
+      throw options.error("[distance] must be greater than zero");
+    }
+    return meters;
+  }
+
+  static Node within(
+      ParseContext context, String path, GeoPoint centre, double meters, boolean ignoreUnmapped) {
     return isMapped(context, path, ignoreUnmapped)
         ? new Node.Distance(path, centre.latitude(), centre.longitude(), meters)
         : Node.NONE;

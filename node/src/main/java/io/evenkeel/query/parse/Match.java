@@ -78,14 +78,24 @@ final class Match {
   private @Nullable PlainWords lastWords;
 
   Match(ParseContext context, Kind kind, Options options, boolean lenientByDefault) {
+    this(context, kind, text(options), Operator.OR, options, lenientByDefault);
+  }
+
+  Match(
+      ParseContext context,
+      Kind kind,
+      String value,
+      Operator operatorByDefault,
+      Options options,
+      boolean lenientByDefault) {
     this.context = context;
     this.kind = kind;
-    value = text(options);
+    this.value = value;
     text = Surrogates.mended(value);
     String analyzerName = options.optionalText("analyzer");
     analyzer =
         analyzerName == null ? null : context.schema().analyzers().searchAnalyzer(analyzerName);
-    operator = options.choice("operator", Operator.OR);
+    operator = options.choice("operator", operatorByDefault);
     minimumShould = options.optionalText("minimum_should_match");
     fuzziness = Fuzziness.parse(options, "0", "fuzzy_transpositions");
     slop = options.integer("slop", 0, 0, 10_000);
@@ -105,13 +115,19 @@ final class Match {
         throw options.error("does not support [" + key + "]");
       }
     }
-    float boost = ParseContext.boost(options, outer);
-    Mapped.Leaf field = context.searchable(path, match.lenient);
-    return field == null ? Node.NONE : match.orZeroTerms(match.in(field, boost), boost);
+    return match.on(path, ParseContext.boost(options, outer));
+  }
+
+  Node on(String path, float boost) {
+    Mapped.Leaf field = context.searchable(path, lenient);
+    return field == null ? Node.NONE : orZeroTerms(in(field, boost), boost);
   }
 
   static String text(Options options) {
-    String text = options.text("query");
+    return limited(options.text("query"), options);
+  }
+
+  static String limited(String text, Options options) {
     if (text.length() > MAX_LENGTH) {
       throw options.error("[query] is limited to " + MAX_LENGTH + " characters");
     }

@@ -18,6 +18,8 @@ final class MinimumShouldMatch {
   static int of(@Nullable String rules, int optional) {
     if (rules == null) {
       return 0;
+    } else if (rules.length() == 1 && rules.charAt(0) >= '0' && rules.charAt(0) <= '9') {
+      return rules.charAt(0) - '0';
     }
     if (rules.length() > MAX_LENGTH) {
       throw ApiException.badRequest(

@@ -14,7 +14,7 @@ import org.apache.lucene.analysis.Analyzer;
 
 /** The {@code multi_match} query. */
 final class MultiMatch {
-  private enum Type {
+  enum Type {
     BEST_FIELDS(Match.Kind.WORDS, 0),
     MOST_FIELDS(Match.Kind.WORDS, 1),
     CROSS_FIELDS(Match.Kind.WORDS, 0),
@@ -22,7 +22,7 @@ final class MultiMatch {
     PHRASE_PREFIX(Match.Kind.PHRASE_PREFIX, 0),
     BOOL_PREFIX(Match.Kind.WORDS_SO_FAR, 1);
 
-    private final Match.Kind kind;
+    final Match.Kind kind;
     private final float tieBreaker;
 
     Type(Match.Kind kind, float tieBreaker) {
@@ -43,6 +43,16 @@ final class MultiMatch {
     }
     FieldList fields = FieldList.of(context, options);
     var match = new Match(context, type.kind, options, fields.everyField());
+    return of(context, type, match, fields, options, outer);
+  }
+
+  static Node of(
+      ParseContext context,
+      Type type,
+      Match match,
+      FieldList fields,
+      Options options,
+      float outer) {
     float boost = ParseContext.boost(options, outer);
     float tieBreaker = QueryParser.tieBreaker(options, type.tieBreaker);
     List<Node> choices =

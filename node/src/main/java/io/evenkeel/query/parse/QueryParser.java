@@ -37,6 +37,12 @@ public final class QueryParser {
   private int depth;
 
   public QueryParser(ParseContext context) {
+    this(context, 0);
+  }
+
+  /** One for queries that lie within that many others. */
+  QueryParser(ParseContext context, int depth) {
+    this.depth = depth;
     this.context = context;
     this.values = new ValueQueries(context);
   }
@@ -189,6 +195,17 @@ public final class QueryParser {
     List<Node> filter = clauses(options, "filter", 1);
     List<Node> mustNot = clauses(options, "must_not", 1);
     options.allowOnly("adjust_pure_negative", "true");
+    return bool(context, must, should, filter, mustNot, minimum, boost);
+  }
+
+  static Node bool(
+      ParseContext context,
+      List<Node> must,
+      List<Node> should,
+      List<Node> filter,
+      List<Node> mustNot,
+      int minimum,
+      float boost) {
     if (must.isEmpty() && should.isEmpty() && filter.isEmpty()) {
       context.countClause();
       return mustNot.isEmpty()

@@ -17,13 +17,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code range} query. */
 final class RangeQueries {
-  private record Bound(@Nullable String value, boolean included) {}
+  record Bound(@Nullable String value, boolean included) {
+    static final Bound NONE = new Bound(null, true);
+  }
 
   private RangeQueries() {}
 
   static Node parse(ParseContext context, String path, Options options) {
     Bound lower = bound(context, options, List.of("gt", "gte"), "from", "include_lower");
     Bound upper = bound(context, options, List.of("lt", "lte"), "to", "include_upper");
+    return between(context, path, lower, upper, options);
+  }
+
+  static Node between(
+      ParseContext context, String path, Bound lower, Bound upper, Options options) {
     Mapped.Leaf field = context.searchable(path);
     FieldType ends =
         field == null

@@ -40,8 +40,10 @@ final class ValueQueries {
 
   Node term(String path, Options options, float outer) {
     boolean caseless = options.flag("case_insensitive", false);
-    String value = options.text("value");
-    float boost = ParseContext.boost(options, outer);
+    return term(path, options.text("value"), caseless, ParseContext.boost(options, outer));
+  }
+
+  Node term(String path, String value, boolean caseless, float boost) {
     Mapped.Leaf field = context.searchable(path);
     if (field == null) {
       return Node.NONE;
@@ -89,6 +91,10 @@ final class ValueQueries {
     }
     List<String> values =
         given.isArray() ? options.texts(path) : TermsLookup.values(options.object(path), context);
+    return terms(path, values, options);
+  }
+
+  Node terms(String path, List<String> values, Options options) {
     Mapped.Leaf field = context.searchable(path);
     return field == null ? Node.NONE : anyOf(field, limited(options, values));
   }
