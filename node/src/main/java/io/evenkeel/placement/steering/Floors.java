@@ -1,7 +1,7 @@
 package io.evenkeel.placement.steering;
 
 import io.evenkeel.schema.WordKeys;
-import java.util.Arrays;
+import org.apache.lucene.util.NumericUtils;
 
 /**
  * The mean from which a word that is not pinned is tracked. Each index has its own commonest words,
@@ -22,9 +22,12 @@ public record Floors(float[] bySpace) {
     for (int from = 1, to; from < keys.length; from = to) {
       to = SteeredWords.endOfSpace(keys, from);
       if (to - from >= WordTally.TRACKED_WORDS) {
-        float[] sorted = Arrays.copyOfRange(means, from, to);
-        Arrays.sort(sorted);
-        bySpace[WordKeys.spaceOf(keys[from])] = sorted[sorted.length - WordTally.TRACKED_WORDS];
+        long[] ranked = new long[to - from];
+        for (int slot = from; slot < to; slot++) {
+          ranked[slot - from] = NumericUtils.floatToSortableInt(means[slot]);
+        }
+        bySpace[WordKeys.spaceOf(keys[from])] =
+            NumericUtils.sortableIntToFloat((int) WordTally.ofRarestTracked(ranked));
       }
     }
     return new Floors(bySpace);

@@ -3,6 +3,7 @@ package io.evenkeel.placement.steering;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.IntroSelector;
 
 /**
  * The counts of a list of words, combined over servers.
@@ -58,8 +59,28 @@ public record WordTally(int servers, long[] sums, int[] max, int[] busiest) {
     if (values.length < TRACKED_WORDS) {
       return 0;
     }
-    Arrays.sort(values);
-    return values[values.length - TRACKED_WORDS];
+    int place = values.length - TRACKED_WORDS;
+    new IntroSelector() {
+      private long pivot;
+
+      @Override
+      protected void setPivot(int at) {
+        pivot = values[at];
+      }
+
+      @Override
+      protected int comparePivot(int at) {
+        return Long.compare(pivot, values[at]);
+      }
+
+      @Override
+      protected void swap(int one, int other) {
+        long held = values[one];
+        values[one] = values[other];
+        values[other] = held;
+      }
+    }.select(0, values.length, place);
+    return values[place];
   }
 
   /** The positions of each index's commonest words, in list order. The total is not a word. */
