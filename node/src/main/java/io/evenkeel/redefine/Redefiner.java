@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -52,6 +53,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Redefiner {
   private static final Duration PERIOD = Duration.ofMillis(250);
+
+  /** While none is running, it only keeps the ended ones on the board. */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(2);
+
   private static final Duration GATHER_TIMEOUT = Duration.ofSeconds(3);
 
   /** Two of the routers' polls, so that no search waits for the new edition's statistics. */
@@ -132,6 +137,10 @@ public final class Redefiner {
 
   private final Parts parts;
   private final Map<String, Watch> watches = new HashMap<>();
+  private Loop.Timer timer = () -> {};
+
+  /** The indexes of the last map, if this server was its root. */
+  private final AtomicReference<List<IndexInfo>> followed = new AtomicReference<>(List.of());
 
   private Redefiner(Parts parts) {
     this.parts = parts;
@@ -150,7 +159,22 @@ public final class Redefiner {
                     .thenApplyAsync(cutoffs -> local.report(ask.edition, cutoffs), parts.loop()),
             Report::plus);
     var redefiner = new Redefiner(parts);
-    parts.loop().every(PERIOD, redefiner::tick);
+    parts.loop().execute(redefiner::keepTicking);
+    parts.maps().subscribe(Runnable::run, redefiner::follow);
+  }
+
+  /** Runs on the map's thread, and wakes the loop only if the tasks or the root may be new. */
+  private void follow(ClusterMap map) {
+    List<IndexInfo> rooted = parts.tree().isRoot() ? map.indexes() : List.of();
+    if (!followed.getAndSet(rooted).equals(rooted)) {
+      parts.loop().execute(this::keepTicking);
+    }
+  }
+
+  private void keepTicking() {
+    timer.cancel();
+    tick();
+    timer = parts.loop().schedule(watches.isEmpty() ? QUIET_PERIOD : PERIOD, this::keepTicking);
   }
 
   private void tick() {

@@ -28,6 +28,9 @@ final class RocksRoom {
 
   private static final long FRESH_NANOS = 10_000_000;
 
+  /** The same for an ample disk, unless a write has since found it nearer to full. */
+  private static final long FRESH_IF_FAR_NANOS = 1_000_000_000;
+
   /** The copies and halves that a server is given at once are under this part of its store. */
   private static final int GROWTH_ONE_IN = 4;
 
@@ -42,6 +45,7 @@ final class RocksRoom {
       new Reading(DiskSpace.Level.AMPLE, false, System.nanoTime() - FRESH_NANOS);
   private volatile @Nullable DiskSpace beforeRewrite;
   private volatile long borrowedBytes;
+  private volatile boolean farFromFull;
 
   RocksRoom(Path folder, DiskReserve reserve, RocksDB db, RocksTables tables) {
     this.folder = folder;
@@ -111,7 +115,8 @@ final class RocksRoom {
 
   private Reading reading() throws RocksDBException {
     long now = System.nanoTime();
-    if (now - last.nanos >= FRESH_NANOS) {
+    boolean far = farFromFull && last.level == DiskSpace.Level.AMPLE;
+    if (now - last.nanos >= (far ? FRESH_IF_FAR_NANOS : FRESH_NANOS)) {
       DiskSpace space = DiskSpace.of(folder);
       boolean tight = space.level().isFull();
       long kept = IN_FLIGHT_BYTES + reserve.wholeBytes(space) / KEPT_BACK_ONE_IN;
@@ -125,7 +130,8 @@ final class RocksRoom {
 
   /** Makes room for a write of that size, and for the flush that it may set off. */
   void makeFor(long bytes) throws RocksDBException {
-    if (DiskSpace.isFarFromFull(folder, bytes)) {
+    farFromFull = DiskSpace.isFarFromFull(folder, bytes);
+    if (farFromFull) {
       return;
     }
     boolean full = reading().isTight;
