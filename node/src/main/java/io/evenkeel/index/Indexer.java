@@ -4,6 +4,7 @@ import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.shelf.NoRoomException;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Burst;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Platform;
@@ -120,7 +121,7 @@ final class Indexer implements AutoCloseable {
   }
 
   void wake() {
-    LockSupport.unpark(thread);
+    Burst.wake(() -> LockSupport.unpark(thread));
   }
 
   /** Says that a search is starting, which ends any rehearsal. */

@@ -1,6 +1,7 @@
 package io.evenkeel.net;
 
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Burst;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
@@ -71,11 +72,22 @@ final class Connection extends ByteToMessageDecoder {
     usedNanos = System.nanoTime();
     ChannelHandlerContext idle = queue(frame);
     if (idle != null) {
-      try {
-        idle.executor().execute(() -> flush(idle));
-      } catch (RejectedExecutionException _) {
-        LOG.debug("Dropped a message, because the network has closed");
-      }
+      Burst.wake(() -> flushSoon(idle));
+    }
+  }
+
+  private void flushSoon(ChannelHandlerContext context) {
+    try {
+      context.executor().execute(() -> flush(context));
+    } catch (RejectedExecutionException _) {
+      LOG.debug("Dropped a message, because the network has closed");
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    try (var _ = Burst.begin()) {
+      super.channelRead(context, bytes);
     }
   }
 

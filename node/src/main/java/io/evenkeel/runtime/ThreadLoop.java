@@ -29,8 +29,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   private static final int MOST_UNHURRIED = 16;
 
-  /** The guest is the one during whose turn, and by whom, the task was added. */
-  private record Task(Runnable work, @Nullable Thread guest) {}
+  /** A guest runs only brief ones: those from {@link #executeHere}, and those that it adds. */
+  private record Task(Runnable work, boolean brief) {}
 
   private final ScheduledThreadPoolExecutor executor;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -79,23 +79,31 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   @Override
   public void executeHere(Runnable task) {
     if (!becomeGuest()) {
-      execute(task);
+      if (add(new Task(task, /* brief= */ true), 1)) {
+        executor.execute(this::takeTurn);
+      }
       return;
     }
-    runInTurn(task);
-    Runnable next;
-    for (int ran = 1; ran < MOST_FOR_GUEST && (next = nextForGuest()) != null; ran++) {
-      runInTurn(next);
-    }
-    if (leave()) {
-      executor.execute(this::takeTurn);
+    try (var _ = Burst.begin()) {
+      runInTurn(task);
+      Runnable next;
+      for (int ran = 1; ran < MOST_FOR_GUEST && (next = nextForGuest()) != null; ran++) {
+        runInTurn(next);
+      }
+      if (leave()) {
+        executor.execute(this::takeTurn);
+      }
     }
   }
 
   /** Says whether the caller must summon the thread, which it should once so many tasks wait. */
   private synchronized boolean add(Runnable task, int enough) {
+    return add(new Task(task, Thread.currentThread().equals(guest)), enough);
+  }
+
+  private synchronized boolean add(Task task, int enough) {
     if (!closed) {
-      tasks.add(new Task(task, Thread.currentThread().equals(guest) ? guest : null));
+      tasks.add(task);
     }
     return summons(enough);
   }
@@ -114,7 +122,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   private synchronized @Nullable Runnable nextForGuest() {
     Task first = tasks.peek();
-    return first != null && Thread.currentThread().equals(first.guest) ? tasks.remove().work : null;
+    return first != null && first.brief ? tasks.remove().work : null;
   }
 
   /** Says whether the guest must summon the thread. */

@@ -1,11 +1,13 @@
 package io.evenkeel.store;
 
+import io.evenkeel.runtime.Burst;
 import io.evenkeel.runtime.Workers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.rocksdb.RocksDB;
@@ -24,6 +26,16 @@ final class RocksWriter implements AutoCloseable {
 
   private static final long BATCH_BYTES = 256 << 10;
 
+  /**
+   * The first batch after a lull waits this long for others to share its sync. A bulk's entries
+   * come through several leaders, a few milliseconds apart, and whatever is synced together is also
+   * reported, applied and indexed together. See journal/write-cost.md.
+   */
+  private static final long COMMIT_DELAY_NANOS = Duration.ofMillis(3).toNanos();
+
+  /** A client that sends each write as soon as the last is answered leaves no such gap. */
+  private static final long LULL_NANOS = Duration.ofMillis(20).toNanos();
+
   private final RocksDB db;
   private final RocksTables tables;
   private final SyncMark mark;
@@ -41,6 +53,7 @@ final class RocksWriter implements AutoCloseable {
   private boolean syncing;
   private boolean closed;
   private boolean failed;
+  private long syncedNanos = System.nanoTime();
 
   // Kept between writes, so that its memory is neither mapped anew nor out of the CPU's cache.
   private WriteBatch batch = new WriteBatch();
@@ -63,7 +76,7 @@ final class RocksWriter implements AutoCloseable {
   void add(Supplier<List<Disk.Step>> steps, boolean sync, Runnable done) {
     // The thread is woken outside the lock, or it would at once go to sleep on that.
     if (queue(new Job(steps, sync, done))) {
-      threads.execute(this::writeAll);
+      Burst.wake(() -> threads.execute(this::writeAll));
     }
   }
 
@@ -79,6 +92,9 @@ final class RocksWriter implements AutoCloseable {
   }
 
   private void writeAll() {
+    if (endsLull()) {
+      LockSupport.parkNanos(COMMIT_DELAY_NANOS);
+    }
     boolean owesSync = false;
     for (List<Job> jobs = takeToWrite(); !jobs.isEmpty(); jobs = takeToWrite()) {
       if (owesSync) {
@@ -89,6 +105,13 @@ final class RocksWriter implements AutoCloseable {
     if (owesSync) {
       syncAll();
     }
+  }
+
+  private synchronized boolean endsLull() {
+    return toWrite.getFirst().sync
+        && !syncing
+        && !closed
+        && System.nanoTime() - syncedNanos >= LULL_NANOS;
   }
 
   /** Taking nothing ends the caller's duty. */
@@ -104,6 +127,7 @@ final class RocksWriter implements AutoCloseable {
     List<Job> jobs = failed ? List.of() : toSync;
     toSync = new ArrayList<>();
     syncing = !jobs.isEmpty();
+    syncedNanos = System.nanoTime();
     endIfIdle();
     return jobs;
   }
@@ -141,12 +165,18 @@ final class RocksWriter implements AutoCloseable {
       fail(e);
       return false;
     }
-    for (Job job : jobs) {
-      if (!job.sync) {
-        job.done.run();
+    report(jobs, /* synced= */ false);
+    return true;
+  }
+
+  private static void report(List<Job> jobs, boolean synced) {
+    try (var _ = Burst.begin()) {
+      for (Job job : jobs) {
+        if (job.sync == synced) {
+          job.done.run();
+        }
       }
     }
-    return true;
   }
 
   private void flushBatch() throws RocksDBException {
@@ -180,7 +210,7 @@ final class RocksWriter implements AutoCloseable {
         long written = db.getLatestSequenceNumber();
         db.syncWal();
         mark.write(written);
-        jobs.forEach(job -> job.done.run());
+        report(jobs, /* synced= */ true);
       } catch (RocksDBException | IOException e) {
         fail(e);
       }

@@ -36,13 +36,25 @@ class ThreadLoopTest {
     loop.executeHere(
         () -> {
           loop.execute(() -> note("b"));
-          CompletableFuture.runAsync(() -> loop.executeHere(() -> note("c"))).join();
+          CompletableFuture.runAsync(() -> loop.execute(() -> note("c"))).join();
           loop.execute(() -> note("d"));
           note("a");
         });
     loop.close();
 
     assertThat(ran).containsExactly("a on caller", "b on caller", "c on loop", "d on loop");
+  }
+
+  @Test
+  void aGuestAlsoRunsWhatAnotherThreadWouldHaveRunAsAGuest() {
+    loop.executeHere(
+        () -> {
+          CompletableFuture.runAsync(() -> loop.executeHere(() -> note("b"))).join();
+          note("a");
+        });
+    loop.close();
+
+    assertThat(ran).containsExactly("a on caller", "b on caller");
   }
 
   @Test
