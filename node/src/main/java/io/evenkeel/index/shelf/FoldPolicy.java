@@ -76,12 +76,20 @@ public record FoldPolicy(int deltaListings, double calmRatio, Layout layout) {
     return Math.max(LEAST_RATIO, calmRatio * calmness * calmness);
   }
 
-  /** Whether a delta is to be folded: it stays open until the rule joins it with some base. */
+  /**
+   * Whether a delta is to be folded: it stays open until the rule joins it with some base. While
+   * writes are calm, a base that a full delta left is not written again until the largest is.
+   */
   boolean isDue(LiveSegment delta, List<LiveSegment> bases, double changesPerSecond) {
-    return delta.segment().size() >= deltaListings
-        && (bases.isEmpty()
-            || choose(List.of(delta), bases, ratio(changesPerSecond), Segment.MAX_SLOTS).size()
-                > 1);
+    if (delta.segment().size() < deltaListings || bases.isEmpty()) {
+      return delta.segment().size() >= deltaListings;
+    }
+    List<LiveSegment> deltas = List.of(delta);
+    List<LiveSegment> chosen = choose(deltas, bases, ratio(changesPerSecond), Segment.MAX_SLOTS);
+    return chosen.size() > 1
+        && (changesPerSecond > CALM_RATE
+            || chosen.getLast().liveCount() <= MOST_ABSORBED
+            || chosen.size() == fitting(deltas, bases, Segment.MAX_SLOTS).size());
   }
 
   /**

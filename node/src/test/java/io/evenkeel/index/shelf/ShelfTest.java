@@ -78,6 +78,18 @@ class ShelfTest {
   }
 
   @Test
+  void theBaseThatAFullDeltaLeavesIsWrittenAgainOnlyWithTheLargest() throws IOException {
+    add(52_057 + Delta.MAX_SLOTS + 9000, CALM);
+    assertThat(shelf.segments())
+        .map(LiveSegment::liveCount)
+        .containsExactly(52_057, Delta.MAX_SLOTS, 9000);
+
+    add(645, CALM);
+
+    assertThat(shelf.segments()).map(LiveSegment::liveCount).containsExactly(78_086, 0);
+  }
+
+  @Test
   void aRestartFindsMostOfTheDeltaInFiles() throws IOException {
     add(6750 + 2500, CALM);
 
