@@ -8,12 +8,15 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Rescoring;
 import io.evenkeel.query.plan.Rescoring.Formula;
 import io.evenkeel.schema.LuceneLayout;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The most that the functions of a {@code function_score} query can come to in some slots. */
 final class FunctionBounds {
   /** Also if some listing might fail the search, since then none may go unscored. */
   static final double UNKNOWN = Double.POSITIVE_INFINITY;
+
+  private static final int HALVINGS = 6;
 
   /** To which of the slots a function applies. */
   enum Reach {
@@ -93,24 +96,69 @@ final class FunctionBounds {
     return Math.max(absent, most(formula, cuts, 0, cuts.size()));
   }
 
-  /** What a function of a number gives a slot that has none. */
-  double withoutValue(int function) {
+  /** Bounds a function of a number for the slots that have none. */
+  void keepLacking(int function) {
     ScriptBounds script = scripts[function];
-    return script != null
-        ? script.mostWithoutLead()
-        : withoutValue(rescoring.parts().get(function).formula());
+    values[function] =
+        script != null
+            ? script.keepLacking()
+            : withoutValue(rescoring.parts().get(function).formula());
   }
 
   private static double withoutValue(Formula formula) {
     return formula instanceof Formula.FieldValue f ? at(f, f.missing()) : 1;
   }
 
-  /** The most that a function of a number gives from one bin up to another. */
-  double most(int function, Cuts cuts, int from, int to) {
+  /** Bounds a function of a number for the slots outside a span of its bins. */
+  void keepOutside(int function, Cuts cuts, int from, int to) {
     ScriptBounds script = scripts[function];
-    return script != null && from < to
-        ? script.most(cuts, from, to)
-        : most(rescoring.parts().get(function).formula(), cuts, from, to);
+    Formula formula = rescoring.parts().get(function).formula();
+    values[function] =
+        script != null
+            ? script.keepOutside(cuts, from, to)
+            : Math.max(most(formula, cuts, 0, from), most(formula, cuts, to, cuts.size()));
+  }
+
+  /** Gives a function back the bound that it had for all its numbers. */
+  void keepAll(int function, double most) {
+    values[function] = most;
+    ScriptBounds script = scripts[function];
+    if (script != null) {
+      script.keepAll();
+    }
+  }
+
+  /** Whether the bounds fall with the query's score. */
+  boolean readScore() {
+    return Arrays.stream(scripts).anyMatch(script -> script != null && script.readsScore());
+  }
+
+  /**
+   * Between two scores of the query, a high one up to which no slot reaches the target, or else the
+   * first. A script cannot be solved for its score, so its bound is tried on ever closer ones.
+   */
+  float fallingShort(float target, float from, float to, SearchBudget budget) {
+    double[] whole = values.clone();
+    float low = from;
+    float high = to;
+    for (int step = 0; step < HALVINGS; step++) {
+      float middle = low + (high - low) / 2;
+      for (int i = 0; i < values.length; i++) {
+        ScriptBounds script = scripts[i];
+        if (script != null && script.readsScore()) {
+          budget.spend(1 + script.work() / Byte.SIZE);
+          values[i] = script.mostUpTo(middle);
+        }
+      }
+      double most = most();
+      if (most < UNKNOWN && Slack.above(rescoring.boostMode().join(middle, most)) < target) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    System.arraycopy(whole, 0, values, 0, whole.length);
+    return low;
   }
 
   private static double most(Formula formula, Cuts cuts, int from, int to) {

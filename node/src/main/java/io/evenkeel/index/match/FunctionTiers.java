@@ -26,6 +26,9 @@ final class FunctionTiers {
   /** Later functions split nothing, which limits the depth of calls and the sets in use. */
   private static final int MOST_FUNCTIONS = 6;
 
+  /** A script is solved for the query's score again once the bar is this many times as high. */
+  private static final float RISE = 1.03f;
+
   /** The radii of a distance's tiers, in scales beyond its offset. */
   private static final double[] RINGS = {0.35, 0.7, 1.2, 2, 4, 8};
 
@@ -72,7 +75,7 @@ final class FunctionTiers {
         case Formula.DistanceDecay f -> splitByDistance(function, f, set, count);
       }
     }
-    bounds.values[function] = before;
+    bounds.keepAll(function, before);
     scratch.release(mark);
   }
 
@@ -109,8 +112,10 @@ final class FunctionTiers {
     int left = rest.count();
     Slots lacking = scratch.sets.take();
     lacking.setAndNot(set, rest);
-    double ofLacking = bounds.withoutValue(function);
-    boolean lackingFirst = ofLacking >= bounds.values[function];
+    double ofAll = bounds.values[function];
+    bounds.keepLacking(function);
+    boolean lackingFirst = bounds.values[function] >= ofAll;
+    bounds.keepAll(function, ofAll);
     offer(function + 1, lacking, lackingFirst ? count - left : 0);
     ScriptBounds script = bounds.scripts[function];
     int from = script != null && script.falls() ? 0 : bestBin(formula, cuts);
@@ -124,11 +129,9 @@ final class FunctionTiers {
       }
       bins.match(from, to, rest, tier);
       offerTier(function, tier, rest);
-      bounds.values[function] =
-          Math.max(
-              bounds.most(function, cuts, 0, from), bounds.most(function, cuts, to, cuts.size()));
+      bounds.keepOutside(function, cuts, from, to);
     }
-    bounds.values[function] = ofLacking;
+    bounds.keepLacking(function);
     offer(function + 1, lacking, lackingFirst ? 0 : count - left);
   }
 
@@ -179,6 +182,10 @@ final class FunctionTiers {
     private final double factor = bounds.most();
     private final float ceiling = FunctionClause.ceiling(rescoring, query, factor);
 
+    private final boolean readsScore = bounds.readScore();
+    private float solvedFor;
+    private float solved;
+
     Tier() {
       super(collector.wanted, collector.scratch);
     }
@@ -186,7 +193,13 @@ final class FunctionTiers {
     @Override
     protected float bar() {
       float bar = collector.bar();
-      return ceiling < bar ? Float.MAX_VALUE : FunctionClause.needed(rescoring, bar, factor);
+      if (ceiling < bar) {
+        return Float.MAX_VALUE;
+      } else if (readsScore && bar > RISE * solvedFor) {
+        solvedFor = bar;
+        solved = bounds.fallingShort(bar, solved, query.ceiling, scratch.budget);
+      }
+      return Math.max(solved, FunctionClause.needed(rescoring, bar, factor));
     }
 
     @Override

@@ -9,6 +9,8 @@ import io.evenkeel.query.plan.Rescoring.Formula;
 import io.evenkeel.query.plan.Script;
 import io.evenkeel.query.script.Range;
 import io.evenkeel.query.script.SearchScript;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +25,17 @@ final class ScriptBounds {
   private final Formula.Scripted formula;
   private final List<Script.Field> fields;
   private final SearchScript script;
-  private final Range scores;
+  private final Range allScores;
   private final @Nullable Range[] values;
   private final @Nullable Cuts[] cuts;
 
   /** Whether some slots have the field and some may not. */
   private final boolean[] optional;
+
+  private Range scores;
+
+  /** The ranges of the lead in the slots at hand, with a null for lacking it. Null if any. */
+  private @Nullable List<@Nullable Range> leads;
 
   private int optionals;
   private int lead = -1;
@@ -38,7 +45,8 @@ final class ScriptBounds {
     this.formula = formula;
     fields = formula.script().fields();
     script = SearchScript.of(formula.script(), SearchScript.Use.SCORE);
-    scores = new Range(0, mostScore);
+    allScores = new Range(0, mostScore);
+    scores = allScores;
     values = new Range[fields.size()];
     cuts = new Cuts[values.length];
     optional = new boolean[values.length];
@@ -62,7 +70,7 @@ final class ScriptBounds {
           numbers.holdsPoints()
               ? Range.EITHER
               : new Range(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
-      optional[field] = true;
+      optional[field] = !numbers.soleValues(new int[0], 0, new long[0]);
     } else if (terms != null && !terms.isText()) {
       values[field] = Range.EITHER;
       optional[field] = terms.totals().listings() < segment.size();
@@ -119,12 +127,55 @@ final class ScriptBounds {
     return falls;
   }
 
-  double most(Cuts ofLead, int from, int to) {
-    return mostWith(lead, between(lead, ofLead, from, to));
+  /** Turns to the slots whose lead is outside a span of its bins, and gives their most. */
+  double keepOutside(Cuts ofLead, int from, int to) {
+    leads = new ArrayList<>(2);
+    if (from > 0) {
+      leads.add(between(lead, ofLead, 0, from));
+    }
+    if (to < ofLead.size()) {
+      leads.add(between(lead, ofLead, to, ofLead.size()));
+    }
+    return mostAtHand();
   }
 
-  double mostWithoutLead() {
-    return optional[lead] ? mostWith(lead, null) : 0;
+  /** The same for the slots that lack the lead. */
+  double keepLacking() {
+    leads = optional[lead] ? Collections.singletonList(null) : List.of();
+    return mostAtHand();
+  }
+
+  void keepAll() {
+    leads = null;
+  }
+
+  /** Whether the query's score is within the script, and not joined to it afterwards. */
+  boolean readsScore() {
+    return !formula.ofFactor() && formula.script().readsScore();
+  }
+
+  /** The most for those of the slots at hand to which the query gives no more than that. */
+  double mostUpTo(float score) {
+    scores = new Range(0, score);
+    double most = mostAtHand();
+    scores = allScores;
+    return most;
+  }
+
+  /** About the expressions that a bound takes. */
+  int work() {
+    return script.size() << Math.min(MOST_OPTIONAL, optionals);
+  }
+
+  private double mostAtHand() {
+    if (leads == null) {
+      return most();
+    }
+    double most = 0;
+    for (Range range : leads) {
+      most = Math.max(most, mostWith(lead, range));
+    }
+    return most;
   }
 
   private double mostWith(int field, @Nullable Range range) {

@@ -234,6 +234,63 @@ class SearchScriptTest {
     assertThat(answered).isBetween(200, 590);
   }
 
+  @Test
+  void skippingByTheScoreWithinAScriptChangesNoHitAndHidesNoFailure() {
+    var random = new Random(57);
+    String[] sources = new String[3000];
+    for (int n = 0; n < sources.length; n++) {
+      sources[n] =
+          "{'i':%d,'f':%s,'m':%s,'d':%d,'k':'%s','g':[%s,50],'t':'%s'}"
+              .formatted(
+                  random.nextInt(200),
+                  random.nextFloat(),
+                  n % 3 == 0 ? null : random.nextInt(100_000),
+                  random.nextLong(1L << 40),
+                  n % 2 == 0 ? "a" : "b",
+                  random.nextFloat(3),
+                  "nurse ".repeat(1 + random.nextInt(4)) + "night ".repeat(random.nextInt(40)));
+    }
+    List<LiveSegment> base = SmallIndex.folded(deltas(sources));
+    int answered = 0;
+    for (int round = 0; round < 500; round++) {
+      String form =
+          oneOf(
+              random,
+              "_score * (1 + %s) + %s",
+              "Math.pow(_score, 3) * %s / (1 + %s)",
+              "double s = _score; s * s * (1 + %s) / (1 + doc.g.arcDistance(50, 1) / 9000)",
+              "Math.abs(%s) / (1 + _score) + %s",
+              "_score > 1.5 * doc.f.value ? %s : _score * %s");
+      var functions = new ArrayList<String>();
+      for (int i = random.nextInt(4) / 3; i >= 0; i--) {
+        functions.add(
+            "{'script_score':{'script':%s},'filter':%s}"
+                .formatted(
+                    script(form.formatted(formula(random, 1), formula(random, 1))),
+                    random.nextInt(4) == 0 ? "{'term':{'k':'a'}}" : "{'match_all':{}}"));
+      }
+      String query =
+          "{'function_score':{'query':{'match':{'t':'nurse night'}},'functions':%s,'boost_mode':'%s','score_mode':'%s'}}"
+              .formatted(
+                  functions,
+                  oneOf(random, "replace", "replace", "multiply", "sum", "max", "min"),
+                  oneOf(random, "multiply", "sum", "avg", "first"));
+      String body = "{'size':%d,'query':%s}";
+      Plan best = plan(body.formatted(10, query));
+      List<Hit> all;
+      try {
+        all = SmallIndex.search(base, plan(body.formatted(sources.length, query))).hits();
+      } catch (ScriptException _) {
+        assertThatThrownBy(() -> SmallIndex.search(base, best), "%s", query)
+            .isInstanceOf(ScriptException.class);
+        continue;
+      }
+      answered++;
+      assertThat(SmallIndex.search(base, best).hits()).as(query).isEqualTo(all.subList(0, 10));
+    }
+    assertThat(answered).isBetween(250, 499);
+  }
+
   private static String formula(Random random, int depth) {
     if (depth == 0 || random.nextInt(5) == 0) {
       return oneOf(
