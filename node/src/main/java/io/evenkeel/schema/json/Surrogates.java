@@ -1,5 +1,7 @@
 package io.evenkeel.schema.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.stream.Collectors;
 
 /**
@@ -9,10 +11,16 @@ import java.util.stream.Collectors;
  */
 public final class Surrogates {
   private static final int REPLACEMENT = 0xFFFD;
+  private static final int LONG_TEXT = 64;
 
   private Surrogates() {}
 
   public static boolean hasHalf(String text) {
+    // Java copies and compares a text of single bytes many at a time, far quicker than the loop.
+    if (text.length() > LONG_TEXT
+        && text.equals(new String(text.getBytes(ISO_8859_1), ISO_8859_1))) {
+      return false;
+    }
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))) {
         return text.codePoints().anyMatch(Surrogates::isHalf);
