@@ -2,92 +2,133 @@ package io.evenkeel.placement.bank;
 
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.procedures.LongIntProcedure;
-import io.evenkeel.index.segment.Prefetch;
 import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.schema.WordKeys;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.function.IntPredicate;
 
-/** How much room is held for each word. The listed ones have an array, which statements read. */
+/**
+ * How much room is held for each word. The listed ones have an array, which statements read.
+ *
+ * <p>The others are mostly far below their cap, so a bound will do. A new claim is therefore only
+ * <em>tallied</em>, in counters that many words share. Its words are entered one by one if somebody
+ * needs an exact figure before it ends.
+ */
 final class HeldRoom {
-  private static final class Amounts extends LongIntHashMap {
-    Amounts(int expected) {
-      super(expected);
-    }
-
-    /** Reads where the word is looked for first. */
-    int prefetch(long word) {
-      int cell = word == 0 ? 0 : hashKey(word) & mask;
-      return (int) keys[cell] + values[cell];
-    }
-  }
+  private static final int COUNTERS = 1 << 13;
 
   private SteeredWords list = SteeredWords.NONE;
   private int[] bySlot = {0};
-  private Amounts unlisted = new Amounts(0);
+  private LongIntHashMap unlisted = new LongIntHashMap();
 
-  /** No unlisted word has more held. It falls only when they are all read. */
-  private int mostUnlisted;
+  /** The slots of the words of each claim that is tallied. */
+  private final IdentityHashMap<long[], int[]> tallied = new IdentityHashMap<>();
 
-  /** The slots of the words of claims that are held, which spares their ends the search. */
-  private final IdentityHashMap<long[], int[]> slotsOfHeld = new IdentityHashMap<>();
+  private int[] counters = {};
+
+  // By word space, what no unlisted word has more of. They fall only when all words are read.
+  private final int[] mostEntered = new int[WordKeys.SPACES];
+  private final int[] mostTallied = new int[WordKeys.SPACES];
 
   /** No less than {@link #get}, and quicker. */
-  int atMost(int slot) {
-    return slot < 0 ? mostUnlisted : bySlot[slot];
+  int atMost(long word, int slot) {
+    return slot < 0 ? atMostIn(WordKeys.spaceOf(word)) : bySlot[slot];
+  }
+
+  /** The same for any unlisted word of a word space. */
+  int atMostIn(int space) {
+    return mostEntered[space] + mostTallied[space];
   }
 
   /** The slot is the word's, or -1. */
   int get(long word, int slot) {
-    return slot < 0 ? unlisted.get(word) : bySlot[slot];
-  }
-
-  void add(long[] words, int amount) {
-    int[] known = slotsOfHeld.remove(words);
-    add(words, known != null ? known : list.slotsOf(words), amount);
-  }
-
-  /** The same array must be given to take the amount off again. */
-  void add(long[] words, int[] slots, int amount) {
-    if (amount > 0) {
-      slotsOfHeld.put(words, slots);
+    if (slot >= 0) {
+      return bySlot[slot];
     }
-    // A load holds megabytes of unlisted words. Fetched together, their cache misses overlap.
-    long[] others = new long[words.length];
-    int count = 0;
+    enterTallied();
+    return unlisted.get(word);
+  }
+
+  /** Holds room for each of some distinct words. The array must not be changed afterwards. */
+  void hold(long[] words) {
+    hold(words, list.slotsOf(words));
+  }
+
+  void hold(long[] words, int[] slots) {
+    if (words.length == 0) {
+      return;
+    }
+    if (tallied.containsKey(words)) {
+      enterTallied();
+    }
+    counters = counters.length == 0 ? new int[COUNTERS] : counters;
+    tallied.put(words, slots);
+    tally(words, slots, 1);
+  }
+
+  /** Undoes {@link #hold}, and must be given the same array. */
+  void release(long[] words) {
+    int[] slots = tallied.remove(words);
+    if (slots != null) {
+      tally(words, slots, -1);
+    } else {
+      for (long word : words) {
+        add(word, -1);
+      }
+    }
+  }
+
+  private void tally(long[] words, int[] slots, int amount) {
     for (int i = 0; i < words.length; i++) {
-      int isUnlisted = slots[i] >> 31;
-      bySlot[slots[i] & ~isUnlisted] += amount & ~isUnlisted;
-      others[count] = words[i];
-      count -= isUnlisted;
+      if (slots[i] >= 0) {
+        bySlot[slots[i]] += amount;
+      } else {
+        int counter = (int) words[i] & (COUNTERS - 1);
+        int space = WordKeys.spaceOf(words[i]);
+        counters[counter] += amount;
+        mostTallied[space] = Math.max(mostTallied[space], counters[counter]);
+      }
     }
-    int read = 0;
-    for (int i = 0; i < count; i++) {
-      read += unlisted.prefetch(others[i]);
+  }
+
+  /** The order of the claims changes no figure that is kept. */
+  private void enterTallied() {
+    if (!tallied.isEmpty()) {
+      tallied.forEach(
+          (words, slots) -> {
+            for (int i = 0; i < words.length; i++) {
+              if (slots[i] < 0) {
+                counters[(int) words[i] & (COUNTERS - 1)] = 0;
+                enter(words[i], 1);
+              }
+            }
+          });
+      tallied.clear();
     }
-    Prefetch.keep(read);
-    for (int i = 0; i < count; i++) {
-      add(others[i], -1, amount);
-    }
+    Arrays.fill(mostTallied, 0);
   }
 
   private void add(long word, int amount) {
-    add(word, list.slotOf(word), amount);
-  }
-
-  private void add(long word, int slot, int amount) {
+    int slot = list.slotOf(word);
     if (slot >= 0) {
       bySlot[slot] += amount;
     } else {
-      int index = unlisted.indexOf(word);
-      int held = amount + (unlisted.indexExists(index) ? unlisted.indexGet(index) : 0);
-      mostUnlisted = Math.max(mostUnlisted, held);
-      if (!unlisted.indexExists(index)) {
-        unlisted.indexInsert(index, word, held);
-      } else if (held == 0) {
-        unlisted.indexRemove(index);
-      } else {
-        unlisted.indexReplace(index, held);
-      }
+      enter(word, amount);
     }
+  }
+
+  private void enter(long word, int amount) {
+    int held = unlisted.addTo(word, amount);
+    noteEntered(word, held);
+    if (held == 0) {
+      unlisted.remove(word);
+    }
+  }
+
+  private void noteEntered(long word, int held) {
+    int space = WordKeys.spaceOf(word);
+    mostEntered[space] = Math.max(mostEntered[space], held);
   }
 
   /** A new array. */
@@ -95,12 +136,18 @@ final class HeldRoom {
     return bySlot.clone();
   }
 
-  void forEachUnlisted(LongIntProcedure action) {
-    mostUnlisted = 0;
-    if (!unlisted.isEmpty()) {
+  /** Passes on the unlisted words, unless every word space that may have some passes the test. */
+  void forEachUnlisted(IntPredicate isOfNoInterest, LongIntProcedure action) {
+    boolean any = false;
+    for (int space = 0; space < WordKeys.SPACES; space++) {
+      any |= atMostIn(space) > 0 && !isOfNoInterest.test(space);
+    }
+    if (any) {
+      enterTallied();
+      Arrays.fill(mostEntered, 0);
       LongIntProcedure noting =
           (word, held) -> {
-            mostUnlisted = Math.max(mostUnlisted, held);
+            noteEntered(word, held);
             action.apply(word, held);
           };
       unlisted.forEach(noting);
@@ -108,13 +155,14 @@ final class HeldRoom {
   }
 
   void relist(SteeredWords next) {
+    enterTallied();
     long[] words = list.hashes();
     int[] before = bySlot;
     LongIntHashMap others = unlisted;
     list = next;
-    slotsOfHeld.clear();
     bySlot = new int[next.size()];
-    unlisted = new Amounts(others.size());
+    unlisted = new LongIntHashMap(others.size());
+    Arrays.fill(mostEntered, 0);
     for (int slot = 0; slot < before.length; slot++) {
       if (before[slot] != 0) {
         add(words[slot], before[slot]);

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -137,7 +138,7 @@ public final class Ledger {
       return slot < 0 || taken <= credit[slot];
     }
     int most = (slot < 0 ? unlistedCap(need) : caps[slot]) - taken;
-    return counts.atMost(list, need, slot) + heldGains.atMost(slot) <= most
+    return counts.atMost(list, need, slot) + heldGains.atMost(need, slot) <= most
         || counts.count(need) + heldGains.get(need, slot) <= most;
   }
 
@@ -159,7 +160,7 @@ public final class Ledger {
     }
     if (room == listings) {
       changes++;
-      heldGains.add(words, slots, 1);
+      heldGains.hold(words, slots);
     }
     return room;
   }
@@ -282,10 +283,13 @@ public final class Ledger {
   int[] mostUnlisted() {
     int[] counted = counts.mostOutside(list);
     int[] most = counted.clone();
+    IntUnaryOperator room =
+        space -> unlistedCaps[space] - counted[space] - loans.unlistedGains[space];
     heldGains.forEachUnlisted(
+        space -> heldGains.atMostIn(space) < room.applyAsInt(space),
         (word, held) -> {
           int space = WordKeys.spaceOf(word);
-          if (counted[space] + held + loans.unlistedGains[space] >= unlistedCaps[space]) {
+          if (held >= room.applyAsInt(space)) {
             most[space] = Math.max(most[space], counts.count(word) + held);
           }
         });
@@ -325,8 +329,13 @@ public final class Ledger {
 
   private void hold(Claim claim, int sign) {
     changes++;
-    heldGains.add(claim.gained(), sign);
-    heldLosses.add(claim.lost(), sign);
+    if (sign > 0) {
+      heldGains.hold(claim.gained());
+      heldLosses.hold(claim.lost());
+    } else {
+      heldGains.release(claim.gained());
+      heldLosses.release(claim.lost());
+    }
   }
 
   private static void addBySlot(int[] sums, SteeredWords list, long[] words, int amount) {
