@@ -67,12 +67,21 @@ final class Ask {
     work = gather.frame.searches() * Schedule.workOf(server, shares);
     number = peers.get(server).sent(work, peers.frames, peers.loop.nowNanos());
     expectedNanos = peers.travelNanos + (long) (work * 1e9 / peers.capacityOf(server));
-    boolean regular = gather.isStarting() && shares.stream().anyMatch(it -> it.owner() == server);
+    boolean regular = gather.isStarting() && asksForItsOwn();
     exchange.send(
         gather.frame,
         regular,
         (frame, known) -> new AskShares(frame, known, shares, gather.hold),
         this::ended);
+  }
+
+  private boolean asksForItsOwn() {
+    for (Share share : shares) {
+      if (share.owner() == server) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether its outcome is undecided, and can still count. */

@@ -12,6 +12,7 @@ import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -347,13 +348,14 @@ public final class FanOut {
    * is out counts as well. Each root or relay on its way may double its time.
    */
   private long frameNanos() {
-    long oldestNanos =
-        out.stream()
-            .filter(gather -> gather.medianNanos() < 0 && !gather.isOvertaken())
-            .filter(gather -> gather.cut.owners().size() > 1) // A lone server may just be frozen.
-            .mapToLong(Gather::ageNanos)
-            .findFirst()
-            .orElse(0);
+    long oldestNanos = 0;
+    for (Gather gather : out) {
+      // A lone server may just be frozen.
+      if (gather.medianNanos() < 0 && !gather.isOvertaken() && gather.cut.owners().size() > 1) {
+        oldestNanos = gather.ageNanos();
+        break;
+      }
+    }
     return Math.max(
         role == Role.RELAY ? peers.usualCounted.nanos() : 0,
         Math.min(oldestNanos / (2 << lastTiers), Stride.longestUsefulNanos(peers.perSecond())));
@@ -370,8 +372,13 @@ public final class FanOut {
       pace.setStride(peers.stride());
     }
     sendSoon();
-    out.stream().filter(gather -> gather.done).forEach(log::ended);
-    out.removeIf(gather -> gather.done);
+    for (Iterator<Gather> each = out.iterator(); each.hasNext(); ) {
+      Gather gather = each.next();
+      if (gather.done) {
+        log.ended(gather);
+        each.remove();
+      }
+    }
     if (!out.isEmpty()) {
       peers.watched.checkAfter(peers.checkNanos(), this::check);
     }

@@ -79,7 +79,7 @@ final class JobQueue {
     private final List<Ticket> tickets = new ArrayList<>();
     private final List<int[]> places = new ArrayList<>();
     private final List<PackedJob> distinct = new ArrayList<>();
-    private final Map<PackedJob, Integer> placeOf = new HashMap<>();
+    private final Map<PackedJob, Integer> placeOf;
     private long waitNanos;
     int searches;
     boolean repeat;
@@ -87,7 +87,8 @@ final class JobQueue {
     /** By place, the id that a job came with. One that stands for several needs a new id. */
     private final List<@Nullable Long> ids = new ArrayList<>();
 
-    private Batch(Kind kind) {
+    private Batch(Kind kind, int likelyJobs) {
+      placeOf = HashMap.newHashMap(likelyJobs);
       this.kind = kind;
     }
 
@@ -101,7 +102,8 @@ final class JobQueue {
       int[] own = new int[ticket.jobs.size()];
       for (int i = 0; i < own.length; i++) {
         PackedJob job = ticket.jobs.get(i);
-        own[i] = placeOf.computeIfAbsent(job, _ -> distinct.size());
+        Integer known = placeOf.putIfAbsent(job, distinct.size());
+        own[i] = known == null ? distinct.size() : known;
         Long id = relayed == null ? null : relayed.jobIds()[i];
         if (own[i] == distinct.size()) {
           distinct.add(job);
@@ -123,7 +125,12 @@ final class JobQueue {
     }
 
     boolean isCancelled() {
-      return tickets.stream().allMatch(each -> each.deadline.isCancelled());
+      for (Ticket ticket : tickets) {
+        if (!ticket.deadline.isCancelled()) {
+          return false;
+        }
+      }
+      return true;
     }
 
     long arrivedNanos() {
@@ -153,11 +160,20 @@ final class JobQueue {
 
     /** As {@link Frame#jobIds}. */
     long[] jobIds(LongSupplier fresh) {
-      return ids.stream().mapToLong(id -> id == null ? fresh.getAsLong() : id).toArray();
+      long[] all = new long[ids.size()];
+      for (int place = 0; place < all.length; place++) {
+        Long id = ids.get(place);
+        all[place] = id == null ? fresh.getAsLong() : id;
+      }
+      return all;
     }
 
     int[] mostHits() {
-      return distinct.stream().mapToInt(PackedJob::mostHits).toArray();
+      int[] most = new int[distinct.size()];
+      for (int place = 0; place < most.length; place++) {
+        most[place] = distinct.get(place).mostHits();
+      }
+      return most;
     }
 
     void answer(Merged merged) {
@@ -200,7 +216,7 @@ final class JobQueue {
   synchronized Batch take(int most, long nowNanos) {
     Map.Entry<Kind, Deque<Ticket>> oldest = waiting.pollFirstEntry();
     Deque<Ticket> tickets = oldest.getValue();
-    var batch = new Batch(oldest.getKey());
+    var batch = new Batch(oldest.getKey(), Math.min(most, jobs));
     long bytesBefore = bytes;
     while (!tickets.isEmpty() && batch.size() < most && bytesBefore - bytes < FULL_FRAME_BYTES) {
       jobs -= tickets.element().jobs.size();

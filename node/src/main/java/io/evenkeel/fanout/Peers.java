@@ -1,7 +1,5 @@
 package io.evenkeel.fanout;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.result.AnswerRoom;
@@ -14,6 +12,7 @@ import io.evenkeel.runtime.PeerState;
 import io.evenkeel.runtime.WatchedClock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,11 +135,12 @@ final class Peers {
     if (hasNewLoads) {
       hasNewLoads = false;
       links.values().removeIf(link -> now - link.heardAtNanos > FORGOTTEN_NANOS);
-      List<Load> loads =
-          links.values().stream()
-              .filter(link -> link.load.isKnown() && now - link.loadAtNanos < loadLastsNanos)
-              .map(link -> link.load)
-              .toList();
+      List<Load> loads = new ArrayList<>(links.size());
+      for (Link link : links.values()) {
+        if (link.load.isKnown() && now - link.loadAtNanos < loadLastsNanos) {
+          loads.add(link.load);
+        }
+      }
       int mostOthers = Math.max(0, mostRouters - credit.demand(now).routers());
       credit.heard(Load.ofBottleneck(loads, fromRelays).among(mostOthers));
       medianCapacity =
@@ -166,7 +166,13 @@ final class Peers {
   }
 
   Set<Address> stoppedAmong(List<Integer> owners) {
-    return owners.stream().map(this::address).filter(this::hasStopped).collect(toSet());
+    Set<Address> stopped = new HashSet<>();
+    for (int owner : owners) {
+      if (hasStopped(address(owner))) {
+        stopped.add(address(owner));
+      }
+    }
+    return stopped;
   }
 
   boolean hasStopped(Address peer) {

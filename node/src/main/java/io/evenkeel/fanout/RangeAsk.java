@@ -118,10 +118,12 @@ final class RangeAsk {
     if (peers.avoids(onDuty)) {
       return requireNonNullElse(next(), onDuty);
     }
-    return routers.stream()
-        .filter(each -> !isCongested(each) && (each.equals(onDuty) || isWorthTrying(each)))
-        .findFirst()
-        .orElse(onDuty);
+    for (Address each : routers) {
+      if (!isCongested(each) && (each.equals(onDuty) || isWorthTrying(each))) {
+        return each;
+      }
+    }
+    return onDuty;
   }
 
   /** Whether its machine has been short of time for a spell. It is tried again after a while. */
@@ -157,9 +159,18 @@ final class RangeAsk {
     Address next = last.hasEnded() || needsSpare(last) ? next() : null;
     if (next != null) {
       ask(next);
-    } else if (tried.stream().allMatch(each -> each.hasEnded() || peers.detector.isLost(each.to))) {
+    } else if (!awaitsAny()) {
       settle();
     }
+  }
+
+  private boolean awaitsAny() {
+    for (Exchange each : tried) {
+      if (!each.hasEnded() && !peers.detector.isLost(each.to)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean needsSpare(Exchange exchange) {

@@ -50,11 +50,13 @@ final class ScopeCutter {
 
     /** At a relay, its owners that sit the frame out by the {@link Rota}. */
     int[] resting() {
-      return standIns.keySet().stream()
-          .mapToInt(Share::owner)
-          .filter(this::has)
-          .distinct()
-          .toArray();
+      return standIns.isEmpty()
+          ? new int[0]
+          : standIns.keySet().stream()
+              .mapToInt(Share::owner)
+              .filter(this::has)
+              .distinct()
+              .toArray();
     }
 
     /** Those of an owner in one of the ranges. */

@@ -1,5 +1,6 @@
 package io.evenkeel.http;
 
+import io.netty.handler.ssl.SslHandler;
 import io.evenkeel.net.Sockets;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
@@ -175,7 +176,9 @@ public final class HttpServer implements AutoCloseable {
         }
         channel.closeFuture().addListener(_ -> places.release());
         if (tls != null) {
-          channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
+          SslHandler secure = tls.get().newHandler(channel.alloc());
+          secure.setWrapDataSize(0); // A piece is a record, and joining pieces would copy them.
+          channel.pipeline().addLast(secure);
         }
         ClientConnection connection = connections.apply(channel);
         open.put(channel, connection);

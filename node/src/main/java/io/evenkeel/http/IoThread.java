@@ -23,7 +23,7 @@ final class IoThread extends SingleThreadIoEventLoop {
   /** Up to this many in flight, there is too little to gather. */
   private static final int LEAST_REQUESTS = 16;
 
-  private static final long PROMPT_PASSES_NANOS = 20_000_000;
+  private static final long PROMPT_PASSES_NANOS = 50_000_000;
 
   private final IoThreads group;
   private final IoStallWatch stalls = new IoStallWatch(Clock.SYSTEM);
@@ -63,7 +63,7 @@ final class IoThread extends SingleThreadIoEventLoop {
     };
   }
 
-  /** Whether the bytes that it reads now came within the last few milliseconds. */
+  /** Whether the bytes that it reads now came a moment ago, and have waited out no stall. */
   boolean keepsUp() {
     return System.nanoTime() - lastPollNanos < PROMPT_PASSES_NANOS;
   }

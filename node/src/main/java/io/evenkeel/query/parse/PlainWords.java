@@ -1,6 +1,9 @@
 package io.evenkeel.query.parse;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.evenkeel.query.plan.Node.Phrase.Word;
+import io.evenkeel.schema.analysis.StandardTerms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -10,6 +13,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +24,22 @@ import org.jspecify.annotations.Nullable;
  */
 record PlainWords(Analyzer analyzer, @Nullable List<Word> words) {
   static PlainWords of(Analyzer analyzer, String text) {
+    if (StandardTerms.replaces(analyzer)) {
+      return new PlainWords(analyzer, read(new StandardTerms(text)));
+    }
     try (TokenStream stream = analyzer.tokenStream("", text)) {
       return new PlainWords(analyzer, read(stream));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static List<Word> read(StandardTerms terms) {
+    List<Word> words = new ArrayList<>();
+    for (BytesRef term; (term = terms.next()) != null; ) {
+      words.add(new Word(new String(term.bytes, term.offset, term.length, UTF_8), words.size()));
+    }
+    return words;
   }
 
   private static @Nullable List<Word> read(TokenStream stream) throws IOException {

@@ -24,7 +24,10 @@ public final class AnswerMerger {
   /** Merges one answer for each entry of {@code mostHits}, and keeps that many of its hits. */
   public PackedAnswers merge(List<Input> inputs, int[] mostHits) {
     glossary = glossary.orFresh();
-    Cursor[] cursors = inputs.stream().map(Cursor::new).toArray(Cursor[]::new);
+    var cursors = new Cursor[inputs.size()];
+    for (int i = 0; i < cursors.length; i++) {
+      cursors[i] = new Cursor(inputs.get(i));
+    }
     var queue = new HitQueue(cursors);
     merged.clear();
     for (int most : mostHits) {

@@ -55,7 +55,10 @@ final class HitQueue {
   private int size;
 
   HitQueue(Cursor[] inputs) {
-    runs = Arrays.stream(inputs).map(input -> new Run(input.bytes)).toArray(Run[]::new);
+    runs = new Run[inputs.length];
+    for (int i = 0; i < runs.length; i++) {
+      runs[i] = new Run(inputs[i].bytes);
+    }
     heap = new Run[runs.length];
   }
 

@@ -1,12 +1,12 @@
 package io.evenkeel.query.result;
 
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.wire.ByteReader;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
@@ -104,8 +104,7 @@ public record PackedAnswers(byte[] bytes, Glossary glossary) {
     int keyEnd = in.readCount(1) + in.position();
     boolean byScore = plan.sort().isEmpty();
     float score = byScore ? Packing.readScore(in) : Float.NaN;
-    var values = new SortValue[plan.sort().size()];
-    Arrays.setAll(values, key -> Packing.readValue(in, plan.sort().get(key)));
+    List<SortValue> values = readValues(in, plan.sort());
     long tieHash = Packing.readNumber(in, false);
     String id = in.readString(keyEnd - in.position());
     in.readCount(1);
@@ -113,7 +112,18 @@ public record PackedAnswers(byte[] bytes, Glossary glossary) {
     long seqNo = in.readUnsigned();
     long term = in.readUnsigned();
     score = plan.scored() && !byScore ? Packing.readScore(in) : score;
-    return new Hit(id, tieHash, seqNo, term, owner, score, List.of(values));
+    return new Hit(id, tieHash, seqNo, term, owner, score, values);
+  }
+
+  private static List<SortValue> readValues(ByteReader in, List<SortKey> sort) {
+    if (sort.isEmpty()) {
+      return List.of();
+    }
+    var values = new SortValue[sort.size()];
+    for (int key = 0; key < values.length; key++) {
+      values[key] = Packing.readValue(in, sort.get(key));
+    }
+    return List.of(values);
   }
 
   private List<AggPartial> readResults(ByteReader in) {
