@@ -1,6 +1,5 @@
 package io.evenkeel.http;
 
-import io.netty.handler.ssl.SslHandler;
 import io.evenkeel.net.Sockets;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
@@ -12,6 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
