@@ -129,6 +129,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Scripts](scripts.md)
 - [Points in time, slices, lookups and fuzzy completions](points-in-time-and-lookups.md)
 - [A longer tick for starved machines](a-longer-tick.md)
+- [Choosing duties quickly](choosing-duties-quickly.md)
 
 ## Indexing
 

@@ -4,15 +4,10 @@ import io.evenkeel.map.RouterRoster;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Tunable;
-import io.evenkeel.wire.Hashes;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +41,6 @@ public final class Topology {
   /** One router in this many is left without a range, to be a root or a spare. */
   private static final int ROUTERS_PER_FREE = 5;
 
-  private static final int SPARES = 2;
-
   private record Assignment(
       RouterRoster.Routers routers,
       int owners,
@@ -58,7 +51,8 @@ public final class Topology {
   private final Supplier<RouterRoster.Routers> roster;
   private final Clock shared;
   private final int directOwners;
-  private volatile @Nullable Assignment last;
+  private final Rendezvous rendezvous = new Rendezvous();
+  private @Nullable Assignment last;
 
   /** {@code shared} is the clock by which all routers tick. */
   public Topology(Supplier<RouterRoster.Routers> roster, Clock shared, int directOwners) {
@@ -92,7 +86,7 @@ public final class Topology {
     return assignment(owners).ranges;
   }
 
-  private Assignment assignment(int owners) {
+  private synchronized Assignment assignment(int owners) {
     RouterRoster.Routers routers = roster.get();
     Assignment known = last;
     if (known == null || known.owners != owners || !known.routers.equals(routers)) {
@@ -114,24 +108,7 @@ public final class Topology {
             ? 0
             : Math.ceilDiv(count, ROUTERS_PER_ROOT);
 
-    Set<Address> busy = new HashSet<>();
-    Comparator<Address> fittest =
-        Comparator.<Address, Boolean>comparing(routers.cold()::contains)
-            .thenComparing(busy::contains)
-            .thenComparing(routers.slow()::contains);
-    List<List<Address>> choices = new ArrayList<>();
-    for (int duty = -roots; duty < ranges; duty++) {
-      List<Address> choice = inOrderOfChoice(routers, duty);
-      choice.sort(fittest);
-      busy.add(choice.getFirst());
-      choices.add(choice);
-    }
-    List<Duty> duties = new ArrayList<>();
-    for (List<Address> choice : choices) {
-      choice.subList(1, count).sort(fittest);
-      int number = Math.max(Duty.ROOT, duties.size() - roots);
-      duties.add(new Duty(number, choice.stream().limit(1 + SPARES).toList()));
-    }
+    List<Duty> duties = rendezvous.duties(routers, roots, ranges);
     return new Assignment(
         routers,
         owners,
@@ -144,16 +121,9 @@ public final class Topology {
   private static Map<Address, Duty> rootsOf(RouterRoster.Routers routers, List<Duty> roots) {
     Map<Address, Duty> rootOf = new HashMap<>();
     roots.forEach(root -> rootOf.put(root.routers().getFirst(), root));
-    for (Address router : roots.isEmpty() ? List.<Address>of() : inOrderOfChoice(routers, 0)) {
+    for (Address router : roots.isEmpty() ? List.<Address>of() : Rendezvous.inOrder(routers)) {
       rootOf.putIfAbsent(router, roots.get(rootOf.size() % roots.size()));
     }
     return rootOf;
-  }
-
-  /** Rendezvous hashing, so a router that comes or goes moves few duties. */
-  private static List<Address> inOrderOfChoice(RouterRoster.Routers routers, int duty) {
-    Map<Long, Address> byHash = new TreeMap<>();
-    routers.all().forEach(router -> byHash.put(Hashes.of(duty + " " + router), router));
-    return new ArrayList<>(byHash.values());
   }
 }
