@@ -92,6 +92,8 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
         Locale.ROOT, "Restored %s in %.1f s.%n", targets, (System.nanoTime() - startNanos) / 1e9);
     if (accepted.has("until")) {
       System.out.printf("That has the writes until %s.%n", accepted.get("until").asText());
+    } else if ("latest".equals(until)) {
+      System.out.println("The log added nothing. It lacks any writes that are yet to be shipped.");
     }
     for (JsonNode period : accepted.path("given_up")) {
       System.out.printf(

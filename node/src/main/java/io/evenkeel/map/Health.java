@@ -253,7 +253,8 @@ public record Health(
     long up = map.servers().stream().filter(server -> server.state() == State.UP).count();
     return "%d of the first %d servers are up; the groups are laid out when all are, on two machines"
             .formatted(up, initialServers)
-        + " or more.";
+        + " or more. Servers of one name count once, so if machines share a host name, give each its"
+        + " own --machine.";
   }
 
   private static void describeUnreadable(

@@ -50,7 +50,7 @@ public record FolderBlobs(Path root) implements Blobs {
       }
     } catch (NoSuchFileException _) {
       throw Blobs.failure(
-          "[%s] is missing. See that the repository is mounted. If it was emptied on purpose, unregister it and register it again"
+          "[%s] is missing. See that every machine has mounted the same folder there, under one that snapshots.json allows. If it was emptied on purpose, unregister it and register it again"
               .formatted(root.resolve(LANDMARK)));
     } catch (IOException e) {
       throw failure("read", LANDMARK, e);
