@@ -12,7 +12,6 @@ import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.Rescoring;
 import io.evenkeel.query.plan.Rescoring.Formula;
 import io.evenkeel.schema.LuceneLayout;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Offers the best matches of a {@code function_score} query. It splits them by one function after
@@ -70,12 +69,11 @@ final class FunctionTiers {
         case Formula.Feature f -> splitByNumber(function, f, f.field(), set, count);
         case Formula.FieldValue f -> splitByNumber(function, f, f.field(), set, count);
         case Formula.NumberDecay f -> splitByNumber(function, f, f.field(), set, count);
-        case Formula.Scripted f ->
-            splitByNumber(function, f, requireNonNull(bounds.scripts[function]).lead(), set, count);
+        case Formula.Scripted f -> splitByLead(function, f, set, count);
         case Formula.DistanceDecay f -> splitByDistance(function, f, set, count);
       }
     }
-    bounds.keepAll(function, before);
+    bounds.values[function] = before;
     scratch.release(mark);
   }
 
@@ -96,10 +94,20 @@ final class FunctionTiers {
     bounds.reaches[function] = Reach.SOME;
   }
 
+  private void splitByLead(int function, Formula formula, Slots set, int count) {
+    ScriptBounds script = requireNonNull(bounds.scripts[function]);
+    String lead = script.enter();
+    if (lead == null) {
+      offer(function + 1, set, count);
+    } else {
+      splitByNumber(function, formula, lead, set, count);
+      script.leave();
+    }
+  }
+
   /** The tiers are ever wider spans of bins, around the origin or from the top down. */
-  private void splitByNumber(
-      int function, Formula formula, @Nullable String name, Slots set, int count) {
-    NumberField field = name == null ? null : segment.numbers(name);
+  private void splitByNumber(int function, Formula formula, String name, Slots set, int count) {
+    NumberField field = segment.numbers(name);
     Bins bins = field == null ? null : field.bins();
     if (bins == null) {
       offer(function + 1, set, count);
@@ -116,8 +124,9 @@ final class FunctionTiers {
     bounds.keepLacking(function);
     boolean lackingFirst = bounds.values[function] >= ofAll;
     bounds.keepAll(function, ofAll);
-    offer(function + 1, lacking, lackingFirst ? count - left : 0);
     ScriptBounds script = bounds.scripts[function];
+    int next = script == null ? function + 1 : function; // A script may have another lead.
+    offer(next, lacking, lackingFirst ? count - left : 0);
     int from = script != null && script.falls() ? 0 : bestBin(formula, cuts);
     int to = from;
     for (long span = (long) FIRST_TIER * cuts.below(cuts.size()) / Math.max(1, left) + 1;
@@ -128,11 +137,11 @@ final class FunctionTiers {
         to = Math.min(cuts.size(), to + 1);
       }
       bins.match(from, to, rest, tier);
-      offerTier(function, tier, rest);
+      offerTier(next, tier, rest);
       bounds.keepOutside(function, cuts, from, to);
     }
     bounds.keepLacking(function);
-    offer(function + 1, lacking, lackingFirst ? 0 : count - left);
+    offer(next, lacking, lackingFirst ? 0 : count - left);
   }
 
   private static int bestBin(Formula formula, Cuts cuts) {
@@ -166,7 +175,7 @@ final class FunctionTiers {
       // A little wider, so that rounding leaves no point outside that measures as nearer.
       var circle = new Circle(decay.latitude(), decay.longitude(), 1.001 * meters + 1);
       AreaClause.of(field, circle, scratch).match(rest, tier);
-      offerTier(function, tier, rest);
+      offerTier(function + 1, tier, rest);
       bounds.values[function] = curve.height().applyAsDouble(meters);
     }
     offer(function + 1, rest, rest.count());
@@ -174,7 +183,7 @@ final class FunctionTiers {
 
   private void offerTier(int function, Slots tier, Slots rest) {
     rest.andNot(tier);
-    offer(function + 1, tier, tier.count());
+    offer(function, tier, tier.count());
   }
 
   /** Puts the bar in terms of the query's own score. */

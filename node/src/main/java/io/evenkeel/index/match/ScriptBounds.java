@@ -1,5 +1,7 @@
 package io.evenkeel.index.match;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.NumberField;
@@ -10,17 +12,25 @@ import io.evenkeel.query.plan.Script;
 import io.evenkeel.query.script.Range;
 import io.evenkeel.query.script.SearchScript;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The most that a score's script can give in one segment, overall and by the bins of its
- * <em>lead</em>: the field that tells most about it.
+ * <em>leads</em>: the fields that tell most about it.
  */
 final class ScriptBounds {
   /** It tries each way in which fields can be lacking, so only this many may be. */
   private static final int MOST_OPTIONAL = 4;
+
+  private static final int MOST_LEADS = 2;
+
+  /** A further lead must bring the bound for half its bins down to this part. */
+  private static final double TELLING = 0.85;
+
+  /** A field to split by, and whether the best slots are likely to have its lowest values. */
+  private record Lead(int field, boolean falls) {}
 
   private final Formula.Scripted formula;
   private final List<Script.Field> fields;
@@ -32,14 +42,20 @@ final class ScriptBounds {
   /** Whether some slots have the field and some may not. */
   private final boolean[] optional;
 
+  /** By field, the ranges that the slots at hand may have, with a null for lacking it. */
+  private final @Nullable Range[][] cases;
+
+  /** Those that have been chosen. A null says that there are no more. */
+  private final List<@Nullable Lead> leads = new ArrayList<>(MOST_LEADS);
+
+  /** The values for which the script is being bounded. */
+  private final @Nullable Range[] tried;
+
   private Range scores;
-
-  /** The ranges of the lead in the slots at hand, with a null for lacking it. Null if any. */
-  private @Nullable List<@Nullable Range> leads;
-
   private int optionals;
-  private int lead = -1;
-  private boolean falls;
+
+  /** How many leads have split the slots at hand. */
+  private int depth;
 
   ScriptBounds(Formula.Scripted formula, Segment segment, float mostScore) {
     this.formula = formula;
@@ -50,8 +66,11 @@ final class ScriptBounds {
     values = new Range[fields.size()];
     cuts = new Cuts[values.length];
     optional = new boolean[values.length];
+    cases = new Range[values.length][];
+    tried = new Range[values.length];
     for (int i = 0; i < values.length; i++) {
       survey(i, segment);
+      cases[i] = allOf(i);
       optionals += optional[i] ? 1 : 0;
     }
   }
@@ -82,71 +101,97 @@ final class ScriptBounds {
         fields.get(field).value(bins.low(from)), fields.get(field).value(bins.high(to - 1)));
   }
 
+  private @Nullable Range[] allOf(int field) {
+    return Arrays.copyOf(new @Nullable Range[] {values[field]}, optional[field] ? 2 : 1);
+  }
+
+  /** The most for the slots at hand. */
   double most() {
     return optionals > MOST_OPTIONAL ? FunctionBounds.UNKNOWN : mostFrom(0);
   }
 
   private double mostFrom(int field) {
     if (field == values.length) {
-      Range range = script.range(values, scores, formula.ofFactor());
+      Range range = script.range(tried, scores, formula.ofFactor());
       return range == null || range.low() < 0 ? FunctionBounds.UNKNOWN : range.high();
     }
-    double most = mostFrom(field + 1);
-    if (optional[field] && most < FunctionBounds.UNKNOWN) {
-      Range given = values[field];
-      values[field] = null;
+    double most = 0;
+    for (int i = 0; i < cases[field].length && most < FunctionBounds.UNKNOWN; i++) {
+      tried[field] = cases[field][i];
       most = Math.max(most, mostFrom(field + 1));
-      values[field] = given;
     }
     return most;
   }
 
-  /** Chooses the lead, and returns its name, or null if no field has bins. */
-  @Nullable String lead() {
-    if (lead < 0) {
-      double lowest = Double.POSITIVE_INFINITY;
-      for (int field = 0; field < cuts.length; field++) {
-        Cuts bins = cuts[field];
-        if (bins != null) {
-          int middle = bins.size() / 2;
-          double below = mostWith(field, between(field, bins, 0, middle + 1));
-          double above = mostWith(field, between(field, bins, middle, bins.size()));
-          if (Math.min(below, above) < lowest) {
-            lowest = Math.min(below, above);
-            lead = field;
-            falls = below > above;
-          }
+  /** Turns to the next lead until it is {@linkplain #leave left}, and names it, if there is one. */
+  @Nullable String enter() {
+    if (depth == leads.size()) {
+      leads.add(depth == MOST_LEADS ? null : choose());
+    }
+    Lead next = leads.get(depth);
+    depth += next == null ? 0 : 1;
+    return next == null ? null : fields.get(next.field).name();
+  }
+
+  void leave() {
+    keepAll();
+    depth--;
+  }
+
+  private @Nullable Lead choose() {
+    Lead best = null;
+    double lowest = depth == 0 ? Double.POSITIVE_INFINITY : TELLING * most();
+    for (int field = 0; field < cuts.length; field++) {
+      Cuts bins = cuts[field];
+      if (bins != null && (depth == 0 || field != lead().field)) {
+        int middle = bins.size() / 2;
+        double below = mostWith(field, between(field, bins, 0, middle + 1));
+        double above = mostWith(field, between(field, bins, middle, bins.size()));
+        cases[field] = allOf(field);
+        if (Math.min(below, above) < lowest) {
+          lowest = Math.min(below, above);
+          best = new Lead(field, below > above);
         }
       }
     }
-    return lead < 0 ? null : fields.get(lead).name();
+    return best;
+  }
+
+  private Lead lead() {
+    return requireNonNull(leads.get(depth - 1));
   }
 
   /** Whether the best slots are likely to have the lead's lowest values. */
   boolean falls() {
-    return falls;
+    return lead().falls;
   }
 
   /** Turns to the slots whose lead is outside a span of its bins, and gives their most. */
   double keepOutside(Cuts ofLead, int from, int to) {
-    leads = new ArrayList<>(2);
+    int field = lead().field;
+    List<Range> sides = new ArrayList<>(2);
     if (from > 0) {
-      leads.add(between(lead, ofLead, 0, from));
+      sides.add(between(field, ofLead, 0, from));
     }
     if (to < ofLead.size()) {
-      leads.add(between(lead, ofLead, to, ofLead.size()));
+      sides.add(between(field, ofLead, to, ofLead.size()));
     }
-    return mostAtHand();
+    return mostWith(field, sides.toArray(Range[]::new));
   }
 
   /** The same for the slots that lack the lead. */
   double keepLacking() {
-    leads = optional[lead] ? Collections.singletonList(null) : List.of();
-    return mostAtHand();
+    return mostWith(lead().field, new Range[optional[lead().field] ? 1 : 0]);
   }
 
+  /** Turns back to all the lead's values. */
   void keepAll() {
-    leads = null;
+    cases[lead().field] = allOf(lead().field);
+  }
+
+  private double mostWith(int field, @Nullable Range... ranges) {
+    cases[field] = ranges;
+    return most();
   }
 
   /** Whether the query's score is within the script, and not joined to it afterwards. */
@@ -157,7 +202,7 @@ final class ScriptBounds {
   /** The most for those of the slots at hand to which the query gives no more than that. */
   double mostUpTo(float score) {
     scores = new Range(0, score);
-    double most = mostAtHand();
+    double most = most();
     scores = allScores;
     return most;
   }
@@ -165,27 +210,5 @@ final class ScriptBounds {
   /** About the expressions that a bound takes. */
   int work() {
     return script.size() << Math.min(MOST_OPTIONAL, optionals);
-  }
-
-  private double mostAtHand() {
-    if (leads == null) {
-      return most();
-    }
-    double most = 0;
-    for (Range range : leads) {
-      most = Math.max(most, mostWith(lead, range));
-    }
-    return most;
-  }
-
-  private double mostWith(int field, @Nullable Range range) {
-    Range given = values[field];
-    boolean wasOptional = optional[field];
-    values[field] = range;
-    optional[field] = false;
-    double most = most();
-    values[field] = given;
-    optional[field] = wasOptional;
-    return most;
   }
 }
