@@ -169,7 +169,8 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Finding the slow server and the slow search](vitals.md)
 - [Running tests side by side](tests-side-by-side.md)
 - [One meaning for each name](names.md)
-- [Where the manual disagreed with itself](where-the-manual-disagreed.md)
+- [Where the manual disagreed with itself](where-the-manual-disagreed.md), and [what misled a first reader](following-the-manual.md)
+- [The fixes and speed-ups of 0.3.0](changes-in-0.3.0.md)
 - [JVM options](jvm-options.md)
 - [A server's memory](server-memory.md)
 - [Restarting, and the first 30 seconds](restarting.md)
