@@ -105,6 +105,30 @@ class FacetCountsTest {
     assertThat(((AggPartial.Terms) answer.getFirst()).counts()).hasSize(30).containsOnly(100);
   }
 
+  @Test
+  void basesWithAsManyKeywordsShareNumbersOnlyIfTheKeywordsAreTheSame() {
+    String mappings = "{\"properties\": {\"k\": {\"type\": \"keyword\"}}}";
+    Schema schema = Schema.parse(IndexedServer.indexInfo(1, mappings).definition());
+    int number = 0;
+    for (String keywords : List.of("a b c", "a a b c", "a b d d", "b c d")) {
+      List<Listing> some = new ArrayList<>();
+      for (String keyword : keywords.split(" ", -1)) {
+        some.add(SmallIndex.listing(number++, ("{\"k\":\"" + keyword + "\"}").getBytes(UTF_8)));
+      }
+      segments.addAll(SmallIndex.folded(SmallIndex.deltas(schema, some)));
+    }
+    List<AggPlan> facet =
+        List.of(new AggPlan.Terms("k", false, 10, AggPlan.Order.KEY_ASCENDING, List.of()));
+    var plan = new Plan(Node.ALL, null, List.of(), List.of(), 0, false, facet);
+
+    for (int search = 0; search < 2; search++) {
+      var answer = (AggPartial.Terms) SmallIndex.search(segments, plan).aggs().getFirst();
+
+      assertThat(answer.keys()).containsExactly("a", "b", "c", "d");
+      assertThat(answer.counts()).containsExactly(4, 4, 3, 3);
+    }
+  }
+
   private static long end(int values, Random random) {
     return switch (random.nextInt(6)) {
       case 0 -> Long.MIN_VALUE;

@@ -55,7 +55,9 @@ public final class KeywordCounter {
     List<Stray> strays = new ArrayList<>(0);
     for (Matches.Part part : matches.parts()) {
       TermField field = part.segment().terms(name);
-      if (field != null && field == lead) {
+      if (field != null
+          && lead != null
+          && (field == lead || field.notes().isNumberedAs(lead, field))) {
         count(name, field, part, inLead, budget);
       } else if (field != null) {
         inOther.start(field.size());

@@ -121,15 +121,16 @@ public final class Kernel {
       lookups.add(plan.query());
       lookups.fetch(segments, scratch.buffer.lines);
     }
+    List<ShownSegment> ordered = Ranking.likelyFirst(plan, segments);
     // This comes first, since it may use a ranking of its own.
     @Nullable Found[] known = new Found[segments.size()];
     for (int i = 0; recall != null && i < known.length; i++) {
-      known[i] = recall.find(segments.get(i), compiler, scratch);
+      known[i] = recall.find(ordered.get(i), compiler, scratch);
     }
     Ranking ranking = plan.topN() == 0 ? null : new Ranking(plan, scratch);
     long total = 0;
     for (int i = 0; i < segments.size(); i++) {
-      total += search(segments.get(i), plan, known[i], compiler, ranking);
+      total += search(ordered.get(i), plan, known[i], compiler, ranking);
     }
     out.total(total);
     if (ranking != null) {

@@ -39,7 +39,7 @@ final class BestScores extends Collector {
   }
 
   private void raiseBar() {
-    SortValue last = contenders.last(source);
+    SortValue last = contenders.last();
     bar = last == null ? 0 : (float) last.asDouble();
   }
 

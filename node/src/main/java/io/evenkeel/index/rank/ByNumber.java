@@ -29,6 +29,17 @@ final class ByNumber extends Measure {
     bins = field == null ? null : field.bins();
   }
 
+  /** The {@linkplain Row#rank rank} of a segment's middle bin, or the last if it has no bins. */
+  static long usualRank(SortKey.Numeric key, Segment segment) {
+    NumberField field = segment.numbers(key.field());
+    Bins bins = field == null ? null : field.bins();
+    if (bins == null) {
+      return Long.MAX_VALUE;
+    }
+    long middle = bins.cuts().low(bins.cuts().size() / 2);
+    return key.descending() ? ~middle : middle;
+  }
+
   @Override
   long number(int slot, float score) {
     if (field == null || field.start(slot) == field.end(slot)) {

@@ -1,14 +1,16 @@
 package io.evenkeel.index.rank;
 
 import io.evenkeel.index.segment.Batch;
-import io.evenkeel.index.segment.Segment;
 import io.evenkeel.query.plan.SortValue;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The matches of one segment whose ranks are good enough so far. Most are outranked before the
- * segment ends, so their tie-breaks, which are a cache miss each, are read only then, and together.
+ * The matches whose ranks are good enough so far. Most are outranked before the search ends, so
+ * their tie-breaks, which are a cache miss each, are read only then, and together.
  */
+@SuppressWarnings("ReferenceEquality") // Each segment has one source.
 final class Contenders {
   private static final int CAPACITY = 2 * Batch.CAPACITY;
 
@@ -17,13 +19,19 @@ final class Contenders {
   /** The arrays, which one thread reuses. */
   private static final class Room {
     final int[] slots = new int[CAPACITY];
+    final int[] origins = new int[CAPACITY];
     final float[] scores = new float[CAPACITY];
     final long[] ranks = new long[CAPACITY];
     final long[] numbers = new long[CAPACITY];
     long[] best = {};
   }
 
+  private final List<Row.Source> sources = new ArrayList<>();
   private final int[] slots;
+
+  /** For each match, the index of its source. */
+  private final int[] origins;
+
   private final float[] scores;
   private final long[] ranks;
   private final long[] numbers;
@@ -50,6 +58,7 @@ final class Contenders {
       room.best = new long[hits];
     }
     slots = room.slots;
+    origins = room.origins;
     scores = room.scores;
     ranks = room.ranks;
     numbers = room.numbers;
@@ -70,25 +79,35 @@ final class Contenders {
     return Math.min(top.limit(), hasEnough() ? best[0] : Long.MAX_VALUE);
   }
 
+  /** Whether the best ranks say what the last hit's value is, without any rows. */
+  private boolean goesByRanks() {
+    return top.isDecidedByRank() && wanted > 0;
+  }
+
   /** The last hit's value under the first key, or null while there are too few to say. */
-  @Nullable SortValue last(Row.Source source) {
-    if (top.isDecidedByRank() && wanted > 0) {
+  @Nullable SortValue last() {
+    if (goesByRanks()) {
       return hasEnough() || top.isFull() ? SortValue.of(limit() ^ flip) : null;
     }
-    settle(source);
+    settle();
     return top.isFull() ? top.worst().values().getFirst() : null;
   }
 
   void offer(Row.Source source, int[] batch, float[] batchScores, int count) {
     if (size + count > CAPACITY) {
-      settle(source);
+      settle();
     }
+    if (sources.isEmpty() || sources.getLast() != source) {
+      sources.add(source);
+    }
+    int origin = sources.size() - 1;
     source.measures().getFirst().numbers(batch, batchScores, count, numbers);
     long most = limit();
     for (int i = 0; i < count; i++) {
       long rank = numbers[i] ^ flip;
       if (rank <= most && rank >= cursor) {
         slots[size] = batch[i];
+        origins[size] = origin;
         scores[size] = batchScores[i];
         ranks[size++] = rank;
         // One that ties with the cursor may come before it, and then takes no place.
@@ -129,20 +148,30 @@ final class Contenders {
     size = kept;
   }
 
+  /** Call it after each segment. Other orders need rows for their bar, and shortlist by segment. */
+  void endSegment() {
+    if (!goesByRanks()) {
+      settle();
+    }
+  }
+
   /** Passes on those that are still good enough. */
-  void settle(Row.Source source) {
+  void settle() {
     dropOutranked();
+    if (size == 0) {
+      return;
+    }
     int kept = size;
+    Row.Source source = sources.getLast();
     Shortlist shortlist = top.shortlist(source);
-    if (shortlist != null && kept > 0 && source.measures().getLast().places(slots, kept, numbers)) {
+    if (shortlist != null && source.measures().getLast().places(slots, kept, numbers)) {
       kept = keepShortlisted(shortlist, kept);
     }
-    Segment segment = source.shown().segment();
     for (int i = 0; i < kept; i++) {
-      numbers[i] = segment.tieBreak(slots[i]);
+      numbers[i] = sources.get(origins[i]).shown().segment().tieBreak(slots[i]);
     }
     for (int i = 0; i < kept; i++) {
-      top.offer(source, slots[i], scores[i], ranks[i], numbers[i]);
+      top.offer(sources.get(origins[i]), slots[i], scores[i], ranks[i], numbers[i]);
     }
     size = 0;
   }
@@ -161,6 +190,7 @@ final class Contenders {
   /** Copies a match to an earlier place, and returns 1 if it is to stay there. */
   private int moveTo(int place, int from, boolean stays) {
     slots[place] = slots[from];
+    origins[place] = origins[from];
     scores[place] = scores[from];
     ranks[place] = ranks[from];
     return stays ? 1 : 0;

@@ -10,6 +10,7 @@ import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.AnswerWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,33 @@ public final class Ranking {
     if (!matches.isEmpty()) {
       ranking.offer(shown, query, matches, matches.count());
     }
+    ranking.contenders.settle();
     return ranking.top.order();
+  }
+
+  /**
+   * The segments in the order in which they are best offered. Folds keep listings of an age
+   * together, so the newest are mostly in one or two, and their hits rule the others out.
+   */
+  public static List<ShownSegment> likelyFirst(Plan plan, List<ShownSegment> segments) {
+    if (plan.sort().isEmpty()
+        || !(plan.sort().getFirst() instanceof SortKey.Numeric key)
+        || segments.size() < 2) {
+      return segments;
+    }
+    var ordered = new ShownSegment[segments.size()];
+    long[] ranks = new long[ordered.length];
+    for (int i = 0; i < ordered.length; i++) {
+      long rank = ByNumber.usualRank(key, segments.get(i).segment());
+      int at = i;
+      for (; at > 0 && ranks[at - 1] > rank; at--) {
+        ranks[at] = ranks[at - 1];
+        ordered[at] = ordered[at - 1];
+      }
+      ranks[at] = rank;
+      ordered[at] = segments.get(i);
+    }
+    return Arrays.asList(ordered);
   }
 
   private Row.Source source(ShownSegment shown, Clause query) {
@@ -98,7 +125,7 @@ public final class Ranking {
     if (found == wanted) {
       Row.Source source = source(shown, Clause.ALL);
       contenders.offer(source, slots, scores, found);
-      contenders.settle(source);
+      contenders.endSegment();
     }
     return found == wanted;
   }
@@ -121,19 +148,19 @@ public final class Ranking {
       collectLikelyFirst(source, query, matches, count, scratch.sets.take());
     }
     scratch.sets.release(mark);
-    contenders.settle(source);
+    contenders.endSegment();
   }
 
   private void collectLikelyFirst(
       Row.Source source, Clause query, Slots matches, int count, Slots likely) {
     Measure first = source.measures().getFirst();
     SortValue guess = first.guess((1.5f * plan.topN() + 4) / count, after);
-    if (guess != null && !hasHitsUpTo(guess, source)) {
+    if (guess != null && !hasHitsUpTo(guess)) {
       likely.set(matches);
       first.keepUpTo(guess, likely);
       matches.andNot(likely);
       collect(source, query, likely);
-      if (hasHitsUpTo(guess, source)) {
+      if (hasHitsUpTo(guess)) {
         return;
       }
     }
@@ -141,8 +168,8 @@ public final class Ranking {
   }
 
   /** Whether no match that sorts after the value can still be a hit. */
-  private boolean hasHitsUpTo(SortValue value, Row.Source source) {
-    SortValue last = contenders.last(source);
+  private boolean hasHitsUpTo(SortValue value) {
+    SortValue last = contenders.last();
     return last != null && keys.getFirst().compare(value, last) >= 0;
   }
 
@@ -155,7 +182,7 @@ public final class Ranking {
     for (int enough = FIRST_BATCH;
         !candidates.isEmpty();
         enough = Math.min(Slots.RUN, 4 * enough)) {
-      SortValue last = contenders.last(source);
+      SortValue last = contenders.last();
       if (last != null && !last.equals(narrowedTo)) {
         first.keepUpTo(last, candidates);
         narrowedTo = last;
@@ -171,6 +198,7 @@ public final class Ranking {
   }
 
   public void write(AnswerWriter out) {
+    contenders.settle();
     top.write(out);
   }
 }

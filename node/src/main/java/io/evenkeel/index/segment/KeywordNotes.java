@@ -31,6 +31,11 @@ public final class KeywordNotes {
 
   private record Translation(@Nullable TermField into, int[] numbers) {}
 
+  private record Comparison(KeywordNotes with, boolean alike) {}
+
+  /** A search would wait too long for more keywords to be compared. */
+  private static final int MOST_COMPARED = 1 << 14;
+
   private static final @Nullable FacetValue[] NO_VALUES = {};
   public static final AtomicLongArray NOTHING_SENT = new AtomicLongArray(0);
   private static final Translation NO_TRANSLATION = new Translation(null, new int[0]);
@@ -43,6 +48,7 @@ public final class KeywordNotes {
   private volatile @Nullable FacetValue[] values = NO_VALUES;
   private volatile AtomicLongArray sent = NOTHING_SENT;
   private volatile Translation translation = NO_TRANSLATION;
+  private volatile @Nullable Comparison comparison;
 
   /** A keyword of the field that these notes are of. */
   public FacetValue value(TermField field, int number) {
@@ -113,6 +119,33 @@ public final class KeywordNotes {
       int noted = number >= 0 && number < numbers.length ? numbers[number] : 0;
       out[i] = ((noted ^ Integer.MIN_VALUE) + 1) & (noted >> 31);
     }
+  }
+
+  /** Whether the field has just the keywords of another, under the same numbers. */
+  @SuppressWarnings("ReferenceEquality") // A comparison is with one instance of a field.
+  public boolean isNumberedAs(TermField other, TermField field) {
+    if (field.size() != other.size()
+        || field.size() > MOST_COMPARED
+        || !field.isNumberedInOrder()) {
+      return false;
+    }
+    Comparison known = comparison;
+    if (known == null || known.with != other.notes()) {
+      known = new Comparison(other.notes(), spellAlike(field, other));
+      comparison = known;
+    }
+    return known.alike;
+  }
+
+  private static boolean spellAlike(TermField field, TermField other) {
+    var own = new BytesRefBuilder();
+    var theirs = new BytesRefBuilder();
+    for (int number = 0; number < field.size(); number++) {
+      if (!field.term(number, own).bytesEquals(other.term(number, theirs))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static int lookUp(TermField other, TermField field, int number) {
