@@ -54,7 +54,7 @@ public final class Compiler {
       case Node.TermSet n when n.texts().size() <= Node.Words.MOST ->
           compile(TermPacking.packed(node), in, false);
       case Node.Prefix n -> prefix(n, in);
-      case Node.TermSet n -> expanded(n, n.field(), in);
+      case Node.TermSet n -> Expansion.ofList(n, in, scratch);
       case Node.TermRange n -> expanded(n, n.field(), in);
       case Node.Wildcard n -> expanded(n, n.field(), in);
       case Node.Regexp n -> expanded(n, n.field(), in);

@@ -1,8 +1,10 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.query.plan.Node;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -21,6 +23,25 @@ final class Expansion extends Clause {
     this.field = field;
     this.terms = terms;
     this.scratch = scratch;
+  }
+
+  static Clause ofList(Node.TermSet list, Segment in, Scratch scratch) {
+    TermField field = in.terms(list.field());
+    if (field == null || field.size() == 0) {
+      return NONE;
+    }
+    return new Expansion(
+        field,
+        each -> {
+          for (String text : list.texts()) {
+            scratch.budget.spend(1);
+            int number = field.find(scratch.utf8(text));
+            if (number != TermField.NO_TERM) {
+              each.accept(number);
+            }
+          }
+        },
+        scratch);
   }
 
   @Override
