@@ -127,6 +127,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Keeping what a query comes to in a base](known-matches.md)
 - [Reading only a search's query](reading-only-the-query.md)
 - [Scripts](scripts.md)
+- [The later features, on real adverts](features-on-real-adverts.md)
 - [Points in time, slices, lookups and fuzzy completions](points-in-time-and-lookups.md)
 - [A longer tick for starved machines](a-longer-tick.md)
 - [Choosing duties quickly](choosing-duties-quickly.md)
