@@ -18,12 +18,23 @@ The router built each word's to weigh it, and each server built it again. A fuzz
 | Test every term, as `TermLetters` does | Kept for whole words on servers. Its signatures cannot rule out a term by its start alone. |
 | **Walk the sorted terms with a table of edits** | Chosen, as `EditWalk`, for routers, for prefixes, and for a field whose letters are not ready. |
 
+| CPU for a search, ms, in turn | Before | After |
+|---|---|---|
+| Fuzzy completion | 31; 22; 14 | 6.7; 4.3; 5.6 |
+| Term suggestions | 23; 24; 19 | 14; 7.3; 6.1 |
+| Phrase suggestions | 28; 34; 24 | 15; 13; 9.4 |
+| A plain search, to show how much colder the first cluster was | 6.2; 3.3; 2.7 | 3.9; 1.4; 1.9 |
+
+All 60 answers of each kind that were compared were the same.
+
 A server may still give a fuzzy query to Lucene, so the limit on automata stays. The router builds them to weigh them only once a bound by their lengths passes that limit. So it refuses the same searches as before.
 
 ## Rechecking one listing
 
 A delete by query, a scoped user's get or write, a named query and a pinned view each index one listing to test a query on it. They analysed all of it, though most read one keyword. `FieldsRead` now names the fields.
-Evaluating queries on the JSON itself would be quicker still, but would be a second engine that must agree with the first. The 3.5 s that a delete of 1,400 listings once took had already gone: it took 1.4 s on cold nodes, and 0.5 s on its second run.
+Evaluating queries on the JSON itself would be quicker still, but would be a second engine that must agree with the first. 
+**It did not speed up a delete by query.** One of 1,500 listings took 0.5, 0.7 and 0.3 s with it, and 0.5, 0.4 and 0.5 s without. The 3.5 s of an earlier release had already gone, and the router's part was small.
+What is left is on the servers: the leader and the owner each analyse a deleted listing for its words, and the bank holds its rounds. That is 4 to 13 times OpenSearch's CPU, and is now the widest gap.
 
 An index with a completion field was also analysed again by all three members, for the sake of routers of feature level 15. Those can no longer join. The gain of dropping that was not measured by itself.
 
@@ -50,11 +61,18 @@ A leader did not [run a scoped user's script again](scripts.md#busy-counters), s
 | Send the scope to the leader | A second place would enforce scopes, and would analyse listings on its loop. |
 | **Allow it where the scope cannot matter** | Chosen. The script touches only numbers that are visible and that the filter does not read. The result must equal the checked one in all else. |
 
-With that test taken out, three of the five races in `ScopedUsersTest` fail. The leader also ran each script twice, to foresee a run of edits and to decide it, and now keeps the first result. The 250 increments a second that prompted this were those of cold nodes: an unscoped counter took 1,200 from 64 clients before any change.
+From 16 clients over TLS, on warming nodes that took turns, a scoped counter went from 17, 35, 30 and 56 increments a second to 164, 280, 360 and 415. An unscoped one had 138, 325, 395 and 516, and then 119, 325, 338 and 553.
+
+With that test taken out, three of the five races in `ScopedUsersTest` fail. The leader also ran each script twice, to foresee a run of edits and to decide it, and now keeps the first result. That took a sixth of the samples, but the rate did not measurably rise. The 250 increments a second that prompted this were those of cold nodes: an unscoped counter took 1,200 from 64 clients before any change.
+
+## Long lists
+
+A list of over 64 terms went through Lucene's sorted seeks, which were a fifth of the servers' samples in a `rescore` of 100. Each term is now found by its hash. That was not timed again.
 
 ## Left as they are
 
-- An update by query and a reindex cost 1.3 to 2.1 times OpenSearch's CPU. The profile is that of any write: folding, compressing and counting words.
+- A completion still costs about twice OpenSearch's CPU, and as much on 4,600 listings as on 60,000. It is three rounds to every server: to choose, to fetch and to check.
+- An update by query and a reindex cost 1.1 to 2.8 times OpenSearch's CPU. The profile is that of any write: folding, compressing and counting words.
 - Opening a scroll or a point in time takes about twice as long as in OpenSearch, since it asks every server in three rounds.
 - `load` takes about 3 s of CPU for 200 rows, and 8 to 10 s for 20,000, in any format.
 - The OpenSearch at hand had no k-NN plugin. Vectors were checked against a plain scan, and their profile showed nothing to cut.
