@@ -22,6 +22,9 @@ Enums are stored by position. Nested classes keep their short names, since the o
 | Words that have not been counted since a change | *Unchecked* |
 | A point or number too near an edge for the quick test | *Borderline* |
 
+By 0.3.0, eighteen names were shared again. Eleven were renamed, such as `CoalescedEdits` for the log's `Fold`, which is no fold of an index.
+`Catalog`, `Frame`, `Hold`, `Layout`, `Packing`, `Ranges` and `Scope` still name two classes each. Fold, frame, cover, rehearsal and room are still the code's words, and [the glossary](../docs/glossary.md) gives the usual ones beside them.
+
 **A trap.** `conf/jvm/server.options` names classes by pattern, and the JVM says nothing of a pattern that matches none. Three renamed classes would have gone back to the
 optimizing compiler unnoticed. Search `conf/` after any rename.
 

@@ -11,6 +11,6 @@ Kind: wrong answer
 
 **Fix.** [A ticket must be deleted before it founds](../founding-tickets.md). On Kubernetes that is done through the API.
 
-**Test.** `ContainersIT.podsOnEmptyDisksFoundNoSecondClusterWhileTheTicketsLast`, against a stand-in for the API, and `TicketsTest.aTicketThatCannotBeDeletedFoundsNothingAndStopsNoRestart`.
+**Test.** `ContainersIT.podsOnEmptyDisksFoundNoSecondClusterWhileTheTicketsLast`, against a stand-in for the API, and `FoundingTicketsTest.aTicketThatCannotBeDeletedFoundsNothingAndStopsNoRestart`.
 
 **Cost.** The coordinators' pods have a service account, which may patch one secret.

@@ -2,7 +2,7 @@ package io.evenkeel.cli;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.ClusterConfig.Placement;
-import io.evenkeel.launch.Tickets;
+import io.evenkeel.launch.FoundingTickets;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.local.SettingsAdmin;
@@ -97,7 +97,8 @@ final class InitCommand implements Callable<Integer> {
     var settings = new SettingsAdmin(dir);
     settings.createSecure(cluster, routerHosts);
     if (tickets != null) {
-      new Tickets(tickets).issue(cluster, Instant.now().plus(Duration.ofMinutes(ticketMinutes)));
+      new FoundingTickets(tickets)
+          .issue(cluster, Instant.now().plus(Duration.ofMinutes(ticketMinutes)));
     }
     System.out.printf(
         """

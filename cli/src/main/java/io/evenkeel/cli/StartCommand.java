@@ -2,9 +2,9 @@ package io.evenkeel.cli;
 
 import io.evenkeel.config.Lifetime;
 import io.evenkeel.launch.FirstStart;
+import io.evenkeel.launch.FoundingTickets;
 import io.evenkeel.launch.Location;
 import io.evenkeel.launch.SettingsFolder;
-import io.evenkeel.launch.Tickets;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.Wait;
@@ -62,7 +62,7 @@ final class StartCommand implements Callable<Integer> {
   @Option(names = "--new-cluster", description = FirstStart.HELP)
   private boolean newCluster;
 
-  @Option(names = "--tickets", paramLabel = "DIR", description = Tickets.HELP)
+  @Option(names = "--tickets", paramLabel = "DIR", description = FoundingTickets.HELP)
   private @Nullable Path tickets;
 
   @Option(

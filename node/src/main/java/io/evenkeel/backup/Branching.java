@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps what a cluster writes to a repository on the {@link Branch} of its present history. A
- * branch goes on only if the {@link Witnesses} know its newest file. A cluster whose servers have
- * all restarted goes on under a new label, so a copy's files can be told from the original's. Every
- * method blocks, and throws a 503 if too few of them answer.
+ * branch goes on only if the {@link BranchWitnesses} know its newest file. A cluster whose servers
+ * have all restarted goes on under a new label, so a copy's files can be told from the original's.
+ * Every method blocks, and throws a 503 if too few of them answer.
  */
 public record Branching(SnapshotParts parts, Archive archive) {
   private static final Logger LOG = LoggerFactory.getLogger(Branching.class);
@@ -174,7 +174,7 @@ public record Branching(SnapshotParts parts, Archive archive) {
 
   /** Whether it has run on since its last file, or has that and ran when the other label began. */
   private boolean precedes(Branch own, Branch other, Ends ends) {
-    Witnesses witnesses = parts.witnesses();
+    BranchWitnesses witnesses = parts.witnesses();
     return witnesses.haveRunSince(own, ends.of(own))
         || (witnesses.know(own, ends.of(own))
             && witnesses.ranBeside(other, ANY_FILE, other.beganMillis(), other.beganMillis()));
@@ -203,7 +203,7 @@ public record Branching(SnapshotParts parts, Archive archive) {
    * @param lastRounds the time of the last round that the replay reads under each label
    */
   void refuseIfShared(Map<Branch, Long> lastRounds, long millis) {
-    Witnesses witnesses = parts.witnesses();
+    BranchWitnesses witnesses = parts.witnesses();
     lastRounds.forEach(
         (label, roundMillis) -> {
           long untilMillis = Math.min(millis, roundMillis);

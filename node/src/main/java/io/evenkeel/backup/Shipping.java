@@ -67,7 +67,7 @@ public final class Shipping {
   /** The snapshots that the log is known to reach back to. */
   private final Set<SnapshotId> followed = new HashSet<>();
 
-  private final Definitions earlier;
+  private final DefinitionHistory earlier;
 
   /** The time up to which each index's definitions are in the log. */
   private final Map<IndexId, Long> reachedMillis = new HashMap<>();
@@ -83,7 +83,7 @@ public final class Shipping {
     this.turn = turn;
     repository = turn.job().repository();
     target = new LogTarget(parts, turn);
-    earlier = new Definitions(parts.calls());
+    earlier = new DefinitionHistory(parts.calls());
   }
 
   static void run(SnapshotParts parts, Turn turn) {

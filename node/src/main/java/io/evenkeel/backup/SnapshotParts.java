@@ -75,8 +75,8 @@ public record SnapshotParts(
     return folders.awaitsWriter(repository, archive.blobs()) ? List.of() : archive.ids();
   }
 
-  Witnesses witnesses() {
-    return new Witnesses(coordination, calls);
+  BranchWitnesses witnesses() {
+    return new BranchWitnesses(coordination, calls);
   }
 
   int batchesAtOnce() {

@@ -51,7 +51,7 @@ final class Successors {
     Branches branches = Branches.in(archive.blobs());
     if (branches.isOf(snapshot, map)
         && branches.newest(map).stream().allMatch(newest -> newest.number() == branch)) {
-      var seen = new Definitions(parts.calls());
+      var seen = new DefinitionHistory(parts.calls());
       seen.learn(map);
       seen.global().forEach(timeline::add);
     }

@@ -217,7 +217,7 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
     if (live != null) {
       return Optional.of(live.definition());
     }
-    var earlier = new Definitions(parts.calls());
+    var earlier = new DefinitionHistory(parts.calls());
     earlier.learn(map);
     return earlier.last(index);
   }

@@ -42,14 +42,14 @@ final class StoreFollower implements AutoCloseable {
   private final Analysis analysis;
   private final Map<Integer, GroupProgress> marks = new HashMap<>();
 
-  /** The halves of splits that have yet to pass an {@link Audit}. */
+  /** The halves of splits that have yet to pass a {@link DigestCheck}. */
   private final SequencedSet<Integer> unaudited = new LinkedHashSet<>();
 
   /** By group. There is one for each core at most, and no two share any hashes. */
   private final Map<Integer, Reconciliation> reconciling = new LinkedHashMap<>();
 
   private final Additions additions;
-  private @Nullable Audit auditing;
+  private @Nullable DigestCheck auditing;
 
   /** What the scan stands at, until the listing changes or the edition is no longer being built. */
   private Analysis.@Nullable Unreadable unreadable;
@@ -331,7 +331,7 @@ final class StoreFollower implements AutoCloseable {
     }
     if (auditing == null) {
       long indexed = index.digest(GroupFilter.of(ranges.atDepth(mark(group).depth()), group));
-      auditing = new Audit(group, mark(group), indexed, records.scan(group, index.id()));
+      auditing = new DigestCheck(group, mark(group), indexed, records.scan(group, index.id()));
     }
     while (auditing.step()) {
       if (clock.nowNanos() - deadlineNanos >= 0) {

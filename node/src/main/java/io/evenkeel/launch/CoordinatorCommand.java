@@ -25,7 +25,7 @@ final class CoordinatorCommand extends NodeCommand {
   @Option(names = "--new-cluster", description = FirstStart.HELP)
   private boolean newCluster;
 
-  @Option(names = "--tickets", paramLabel = "DIR", description = Tickets.HELP)
+  @Option(names = "--tickets", paramLabel = "DIR", description = FoundingTickets.HELP)
   private @Nullable Path tickets;
 
   @ArgGroup(exclusive = false)
@@ -53,8 +53,8 @@ final class CoordinatorCommand extends NodeCommand {
       FirstStart.prepare(cluster, number, node.data());
     }
     if (tickets != null) {
-      Tickets.Keeper keeper = secret == null ? DurableFiles::delete : secret;
-      new Tickets(tickets).redeem(cluster, number, node.data(), Instant.now(), keeper);
+      FoundingTickets.Keeper keeper = secret == null ? DurableFiles::delete : secret;
+      new FoundingTickets(tickets).redeem(cluster, number, node.data(), Instant.now(), keeper);
     }
     CoordinatorNode coordinator = CoordinatorNode.start(cluster, node);
     metrics.readyWhen(coordinator::isReady);

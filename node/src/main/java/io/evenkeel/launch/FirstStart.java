@@ -10,9 +10,9 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /**
- * The step that creates a cluster by hand, as {@link Tickets} do for a fixed command. An empty
- * folder cannot stand for it, since a coordinator that has lost its disk has an empty folder too,
- * and must not vote.
+ * The step that creates a cluster by hand, as {@link FoundingTickets} do for a fixed command. An
+ * empty folder cannot stand for it, since a coordinator that has lost its disk has an empty folder
+ * too, and must not vote.
  */
 public final class FirstStart {
   public static final String HELP =

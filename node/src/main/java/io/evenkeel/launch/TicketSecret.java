@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
  * and lags by a minute or so. So a ticket is deleted through the API, by a JSON patch, which is
  * applied whole or not at all.
  */
-final class TicketSecret implements Tickets.Keeper {
+final class TicketSecret implements FoundingTickets.Keeper {
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(5);
 
   /** Longer than the API's own limit, since a ticket is lost with the reply to its deletion. */

@@ -2,7 +2,7 @@ package io.evenkeel.placement;
 
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.placement.Intent.Unplaced;
+import io.evenkeel.placement.PlacedWrite.Unplaced;
 import io.evenkeel.placement.gate.Passes;
 import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.moves.KnownListings;
@@ -113,7 +113,7 @@ final class Admitter implements Placer {
         return WAIT;
       }
     }
-    Intent intent = plan.take(write);
+    PlacedWrite intent = plan.take(write);
     if (intent == null) {
       return PASS_OVER;
     }

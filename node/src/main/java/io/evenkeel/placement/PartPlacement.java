@@ -1,6 +1,6 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.placement.Intent.Unplaced;
+import io.evenkeel.placement.PlacedWrite.Unplaced;
 import io.evenkeel.placement.bank.Allowance;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.gate.GateProtocol;
@@ -42,7 +42,7 @@ final class PartPlacement {
     final Unplaced write;
 
     /** Null while no server has room for it, and once it is logged. */
-    @Nullable Intent intent;
+    @Nullable PlacedWrite intent;
 
     @Nullable Ticket ticket;
     Passes.@Nullable Pass pass;
@@ -113,8 +113,9 @@ final class PartPlacement {
     return true;
   }
 
-  private @Nullable Intent place(Entry entry) {
-    Intent untried = placing.place(entry.write, server -> !entry.refusedBy.containsKey(server));
+  private @Nullable PlacedWrite place(Entry entry) {
+    PlacedWrite untried =
+        placing.place(entry.write, server -> !entry.refusedBy.containsKey(server));
     if (untried != null || entry.refusedBy.isEmpty() || entry.write.step().kept() != null) {
       return untried;
     }
@@ -178,7 +179,7 @@ final class PartPlacement {
   }
 
   /** A part that would have to ask anyway leaves the passes to others. */
-  private boolean takesPass(Entry entry, Intent intent) {
+  private boolean takesPass(Entry entry, PlacedWrite intent) {
     Claim claim = intent.claims().get(intent.server());
     if (claim != null
         && intent.claims().size() == 1
@@ -232,10 +233,10 @@ final class PartPlacement {
   }
 
   /** The intent of a write that it covers, which must then be logged, or null if it has no room. */
-  synchronized @Nullable Intent take(Placer.Write write) {
+  synchronized @Nullable PlacedWrite take(Placer.Write write) {
     Step step = write.step();
     Entry entry = Objects.requireNonNull(entries.get(step.op().id()));
-    Intent intent = entry.intent;
+    PlacedWrite intent = entry.intent;
     if (intent == null
         || (step.kept() == null && Arrays.binarySearch(write.candidates(), intent.server()) < 0)) {
       return null;

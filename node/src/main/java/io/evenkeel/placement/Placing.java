@@ -1,6 +1,6 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.placement.Intent.Unplaced;
+import io.evenkeel.placement.PlacedWrite.Unplaced;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.gate.Shortages;
@@ -48,7 +48,7 @@ final class Placing {
   }
 
   /** Returns null if there is no such server among those that pass the test. */
-  @Nullable Intent place(Unplaced write, IntPredicate among) {
+  @Nullable PlacedWrite place(Unplaced write, IntPredicate among) {
     int[] open = serversFor(write);
     int size = 0;
     for (int server : open) {
@@ -69,7 +69,7 @@ final class Placing {
             ? Window.weightAmong(loads.listingsOf(write.step().op().indexId(), write.change()))
             : 0;
     windowOf(write).take(weight);
-    return new Intent(
+    return new PlacedWrite(
         write,
         server,
         claimsOn(server, write),
@@ -78,9 +78,9 @@ final class Placing {
   }
 
   /** Undoes {@link #place} for writes that will not be logged so. */
-  void withdraw(List<Intent> intents) {
+  void withdraw(List<PlacedWrite> intents) {
     waits.withdrawn(intents.size());
-    loads.cancel(intents.stream().map(Intent::charge).toList());
+    loads.cancel(intents.stream().map(PlacedWrite::charge).toList());
     intents.forEach(intent -> windowOf(intent.write()).giveBack(intent.weight()));
   }
 
@@ -135,7 +135,7 @@ final class Placing {
   }
 
   /** Notes that a write has been logged. */
-  void logged(Intent intent, Progress at) {
+  void logged(PlacedWrite intent, Progress at) {
     loads.logged(intent.charge(), at);
     waits.admitted(intent.step().idHash());
     if (intent.weight() > 0) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
-import io.evenkeel.placement.Intent.Unplaced;
+import io.evenkeel.placement.PlacedWrite.Unplaced;
 import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.gate.GateProtocol.Answer;
 import io.evenkeel.placement.gate.GateProtocol.Ask;

@@ -16,7 +16,7 @@ public final class Office {
   private final int self;
   private final Loop loop;
   private final Post post;
-  private final Map<Integer, Branch> byLevel = new TreeMap<>();
+  private final Map<Integer, InnerNode> byLevel = new TreeMap<>();
   private Term newest = new Term(Long.MIN_VALUE, 0);
   private long opened;
   private volatile @Nullable Bank bank;
@@ -64,7 +64,7 @@ public final class Office {
   /** Takes a message for any level. Those for the teller only end earlier terms' branches. */
   public void receive(BankMessage message) {
     loop.requireInLoop();
-    Branch branch = byLevel.get(message.level());
+    InnerNode branch = byLevel.get(message.level());
     switch (message) {
       case Open open -> host(open);
       case Bulletin bulletin -> {
@@ -85,11 +85,11 @@ public final class Office {
   private void host(Open open) {
     if (open.term().isAfter(newest)) {
       newest = open.term();
-      byLevel.values().forEach(Branch::close);
+      byLevel.values().forEach(InnerNode::close);
       byLevel.clear();
     }
     if (open.level() > 0 && open.term().equals(newest)) {
-      byLevel.computeIfAbsent(open.level(), _ -> new Branch(open, self, loop, post));
+      byLevel.computeIfAbsent(open.level(), _ -> new InnerNode(open, self, loop, post));
     }
   }
 }

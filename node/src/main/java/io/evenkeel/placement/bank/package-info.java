@@ -13,10 +13,11 @@
  * fresh one, and nobody pauses.
  *
  * <p>A server's {@link Ledger} has its bounds and the claims on them. Its {@link Teller} sends
- * <b>statements</b> up a tree of {@link Branch}es to the {@link Bank}, which sends <b>bulletins</b>
- * down. Both carry only the words that have changed, as absolute or cumulative values, so any may
- * be lost, repeated or overtaken. A tree lasts for one <b>term</b>. Any change of a server starts
- * another, in which all accounts are drawn up again from the ledgers. Nothing is handed over.
+ * <b>statements</b> up a tree of {@link InnerNode}s to the {@link Bank}, which sends
+ * <b>bulletins</b> down. Both carry only the words that have changed, as absolute or cumulative
+ * values, so any may be lost, repeated or overtaken. A tree lasts for one <b>term</b>. Any change
+ * of a server starts another, in which all accounts are drawn up again from the ledgers. Nothing is
+ * handed over.
  *
  * <p>Everything here takes its loop and its {@link Post}, so the simulators run it unchanged.
  */

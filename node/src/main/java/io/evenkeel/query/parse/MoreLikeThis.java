@@ -30,7 +30,7 @@ import java.util.function.Function;
 import org.apache.lucene.search.similarities.ClassicSimilarity;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code more_like_this} query. It chooses its terms by their {@link WordCounts}. */
+/** The {@code more_like_this} query. It chooses its terms by their {@link TermFrequencies}. */
 final class MoreLikeThis {
   private record Choice(String field, String term, float merit) {}
 
@@ -106,8 +106,8 @@ final class MoreLikeThis {
       terms.addAll(inListings.getLast().frequencies.keySet());
       wanted.put(field.path(), terms);
     }
-    Map<String, WordCounts> counts = WordCounts.of(context, wanted);
-    Function<String, WordCounts> countsIn = path -> Objects.requireNonNull(counts.get(path));
+    Map<String, TermFrequencies> counts = TermFrequencies.of(context, wanted);
+    Function<String, TermFrequencies> countsIn = path -> Objects.requireNonNull(counts.get(path));
     List<Node> ofListings = new ArrayList<>();
     inListings.forEach(each -> ofListings.addAll(terms(each, countsIn)));
     List<Node> ofTexts = terms(inTexts, countsIn);
@@ -201,7 +201,7 @@ final class MoreLikeThis {
   }
 
   /** The candidates that tell most. Each is looked for in the field where it is commonest. */
-  private List<Node> terms(Candidates candidates, Function<String, WordCounts> countsIn) {
+  private List<Node> terms(Candidates candidates, Function<String, TermFrequencies> countsIn) {
     List<Choice> choices = new ArrayList<>();
     candidates.frequencies.forEach(
         (term, frequency) -> {

@@ -36,11 +36,11 @@ public record NearWords(ParseContext context, String field, int edits, int prefi
       nearest.put(word, own);
       own.forEach(term -> all.add(term.text()));
     }
-    WordCounts counts =
+    TermFrequencies counts =
         all.isEmpty()
-            ? new WordCounts(0, Map.of())
+            ? new TermFrequencies(0, Map.of())
             : Objects.requireNonNull(
-                WordCounts.of(context, new TreeMap<>(Map.of(field, all))).get(field));
+                TermFrequencies.of(context, new TreeMap<>(Map.of(field, all))).get(field));
 
     Map<String, Map<String, Term>> found = new HashMap<>();
     nearest.forEach(

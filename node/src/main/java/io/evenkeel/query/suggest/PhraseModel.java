@@ -1,6 +1,6 @@
 package io.evenkeel.query.suggest;
 
-import io.evenkeel.query.parse.WordCounts;
+import io.evenkeel.query.parse.TermFrequencies;
 import java.util.List;
 
 /**
@@ -9,7 +9,7 @@ import java.util.List;
  * @param counts of the words, and of their runs as the field's shingles spell them
  * @param total the field's words, and its distinct ones again
  */
-record PhraseModel(WordCounts counts, double total, String separator, double discount) {
+record PhraseModel(TermFrequencies counts, double total, String separator, double discount) {
   /** That of the last of these words. */
   double likelihood(List<String> run) {
     if (run.size() == 1) {

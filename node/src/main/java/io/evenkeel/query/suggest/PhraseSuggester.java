@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.parse.NearWords.Term;
 import io.evenkeel.query.parse.ParseContext;
-import io.evenkeel.query.parse.WordCounts;
+import io.evenkeel.query.parse.TermFrequencies;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
@@ -225,9 +225,9 @@ final class PhraseSuggester {
         runs.addAll(sofar);
       }
     }
-    WordCounts counts =
+    TermFrequencies counts =
         Objects.requireNonNull(
-            WordCounts.of(context, new TreeMap<>(Map.of(field, runs))).get(field));
+            TermFrequencies.of(context, new TreeMap<>(Map.of(field, runs))).get(field));
     // The statistics lack the newest words.
     long words =
         Math.max(

@@ -105,7 +105,7 @@ final class WriteSender {
   private final Reminders reminders;
   private final ServerClocks clocks;
   private final SlowWrites slowWrites;
-  private final Detours detours = new Detours();
+  private final LeaderDetours detours = new LeaderDetours();
   private final long router;
   private final Map<Lane, Window> windows = new HashMap<>();
   private final Map<RequestId, PendingPart> active = new LinkedHashMap<>();

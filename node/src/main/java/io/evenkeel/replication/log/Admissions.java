@@ -455,11 +455,11 @@ public final class Admissions {
     }
 
     @Override
-    public Fold.@Nullable Rider asRider() {
+    public CoalescedEdits.@Nullable Rider asRider() {
       return host.now() - attempt.expiresNanos() < 0
               && leader.member.log().receipt(part.original()) == null
               && obstacle(leader, attempt, part) == null
-          ? new Fold.Rider(part, new ArrivalOrder(dates(), deletes), this::rode)
+          ? new CoalescedEdits.Rider(part, new ArrivalOrder(dates(), deletes), this::rode)
           : null;
     }
 

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  *       overtake it again.
  * </ul>
  *
- * <p>The edits that have waited together then make one {@link Fold}. A router has one write to an
- * id under way, so its next part takes over the place of one that it gave up. Times are on the
+ * <p>The edits that have waited together are then {@link CoalescedEdits}. A router has one write to
+ * an id under way, so its next part takes over the place of one that it gave up. Times are on the
  * group's clock.
  */
 final class IdQueue {
@@ -47,7 +47,7 @@ final class IdQueue {
     long askedAt();
 
     /** Null if it could not be logged just now. */
-    Fold.@Nullable Rider asRider();
+    CoalescedEdits.@Nullable Rider asRider();
   }
 
   /** With no ids, it wants them all. */
@@ -138,9 +138,9 @@ final class IdQueue {
   }
 
   /** Those that wait to edit only that listing, and could do so now, in the order of arrival. */
-  List<Fold.Rider> ridersFor(ListingId id) {
+  List<CoalescedEdits.Rider> ridersFor(ListingId id) {
     return inOrder()
-        .filter(each -> Fold.mayRide(each.getKey().part()))
+        .filter(each -> CoalescedEdits.mayRide(each.getKey().part()))
         .filter(each -> each.getValue().want.ids.contains(id))
         .filter(each -> !isBehindAPlace(each.getKey(), each.getValue().want))
         .flatMap(each -> Stream.ofNullable(each.getKey().asRider()))
@@ -180,7 +180,8 @@ final class IdQueue {
     var free =
         new ArrayList<>(
             inOrder().filter(each -> !isHeld(each.getKey(), each.getValue().want)).toList());
-    int edits = (int) free.stream().takeWhile(each -> Fold.mayRide(each.getKey().part())).count();
+    int edits =
+        (int) free.stream().takeWhile(each -> CoalescedEdits.mayRide(each.getKey().part())).count();
     Collections.rotate(free.subList(0, edits), 1);
     for (var each : free) {
       var _ = each.getValue().waiter.wake();

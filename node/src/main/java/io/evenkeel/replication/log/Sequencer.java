@@ -65,7 +65,7 @@ final class Sequencer {
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
   private final List<byte[]> analyses = new ArrayList<>();
-  private final List<Fold> folds = new ArrayList<>();
+  private final List<CoalescedEdits> coalescings = new ArrayList<>();
   private final Reruns reruns = new Reruns();
   private final Set<String> decided = new HashSet<>();
   private final Set<String> passedOver = new HashSet<>();
@@ -132,7 +132,7 @@ final class Sequencer {
     }
     var receipt = new Receipt(part.request(), List.copyOf(items));
     leader.append(marks, edits, receipt, analyses);
-    folds.forEach(Fold::logReceipts);
+    coalescings.forEach(CoalescedEdits::logReceipts);
     return receipt;
   }
 
@@ -234,16 +234,17 @@ final class Sequencer {
     } else {
       replacedBytes += before == null ? 0 : before.sourceLength();
       Run run = runFrom(op, hash, before, following);
-      Fold fold = foldBefore(op, run, before);
-      owner = owner(run, hash, before, fold == null ? 0 : fold.edits());
+      CoalescedEdits coalesced = coalesceBefore(op, run, before);
+      owner = owner(run, hash, before, coalesced == null ? 0 : coalesced.edits());
       if (owner == null) {
         return passedOver.contains(op.id()) ? Receipt.Item.DEFERRED : null;
       }
       rewritesLeft = run.rewrites;
-      if (fold != null) {
-        folds.add(fold);
-        before = fold.latest();
-        marks = marks.withNextSeqNo(op.indexId(), marks.nextSeqNo(op.indexId()) + fold.edits());
+      if (coalesced != null) {
+        coalescings.add(coalesced);
+        before = coalesced.latest();
+        marks =
+            marks.withNextSeqNo(op.indexId(), marks.nextSeqNo(op.indexId()) + coalesced.edits());
       }
     }
     Listing after = versionAfter(before, footprint, op, hash, marks.nextSeqNo(op.indexId()), owner);
@@ -258,16 +259,17 @@ final class Sequencer {
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
   }
 
-  private @Nullable Fold foldBefore(WriteOp first, Run run, @Nullable Listing before) {
+  private @Nullable CoalescedEdits coalesceBefore(
+      WriteOp first, Run run, @Nullable Listing before) {
     if (!leader.queue.hasWaiting()
         || before == null
         || before.deleted()
         || written.containsKey(first.id())) {
       return null;
     }
-    var fold = new Fold(leader, before);
-    fold.board(part, dates, first, run.last, marks.nextSeqNo(first.indexId()));
-    return fold;
+    var coalesced = new CoalescedEdits(leader, before);
+    coalesced.board(part, dates, first, run.last, marks.nextSeqNo(first.indexId()));
+    return coalesced;
   }
 
   private Footprint.Commit commit() {
@@ -404,7 +406,7 @@ final class Sequencer {
   }
 
   /** Returns null if the write is not to be logged yet. */
-  private @Nullable Owner owner(Run run, long hash, @Nullable Listing before, int folded) {
+  private @Nullable Owner owner(Run run, long hash, @Nullable Listing before, int riders) {
     WriteOp op = run.last;
     Placer placer = isWordless(op, before) ? Placer.BY_HASH : member.host.parts.placer();
     Placer.Step step = stepOf(op, hash, before);
@@ -414,7 +416,7 @@ final class Sequencer {
             new Placer.Write(
                 member.id,
                 position,
-                marks.nextSeqNo(op.indexId()) + folded + run.rewrites,
+                marks.nextSeqNo(op.indexId()) + riders + run.rewrites,
                 candidates,
                 step,
                 run.following,

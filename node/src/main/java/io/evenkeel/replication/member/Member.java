@@ -6,7 +6,7 @@ import io.evenkeel.map.Ranges;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Pledge;
-import io.evenkeel.replication.leases.Fence;
+import io.evenkeel.replication.leases.LeaseFence;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.LogPoint;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Member implements GroupLog.Observer {
   public final Host host;
   public final int id;
-  public final Fence fence;
+  public final LeaseFence fence;
   public final Settling settling;
   public final Proposer proposer;
   public final RecentDeletes deletes;
@@ -92,7 +92,7 @@ public final class Member implements GroupLog.Observer {
     this.onAdvance = onAdvance;
     this.group = group;
     id = group.id();
-    fence = new Fence(host.self, host.loop, host.neighbours, () -> host.map);
+    fence = new LeaseFence(host.self, host.loop, host.neighbours, () -> host.map);
     settling = new Settling(host);
     proposer = new Proposer(host);
     bind(null);

@@ -101,11 +101,11 @@ final class TokenFilters {
       case "flatten_graph" -> Step.ofSequences(FlattenGraphFilter::new);
       // Lucene's n-gram filters carry a short token's position over to the next one.
       case "edge_ngram", "ngram" -> Step.ofSequences(grams(options, type.equals("edge_ngram")));
-      case "shingle" -> regrouping(Regrouping.shingles(options));
-      case "cjk_bigram" -> regrouping(Regrouping.bigrams(options));
+      case "shingle" -> regrouping(WordPartFilters.shingles(options));
+      case "cjk_bigram" -> regrouping(WordPartFilters.bigrams(options));
       case "word_delimiter", "word_delimiter_graph" ->
-          regrouping(Regrouping.delimited(options, type.endsWith("graph")));
-      case "dictionary_decompounder" -> regrouping(Regrouping.decompounded(options));
+          regrouping(WordPartFilters.delimited(options, type.endsWith("graph")));
+      case "dictionary_decompounder" -> regrouping(WordPartFilters.decompounded(options));
       case "unique" -> {
         boolean byPosition = options.flag("only_on_same_position", false);
         yield Step.ofSequences(in -> new UniqueFilter(in, byPosition));

@@ -40,8 +40,8 @@ import org.slf4j.LoggerFactory;
  * file. A server proves it only for the copies of groups in which it had every write then, and has
  * yet. Every method blocks, and throws a 503 if too few answer.
  */
-record Witnesses(RouterMap coordination, Calls calls) {
-  private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
+record BranchWitnesses(RouterMap coordination, Calls calls) {
+  private static final Logger LOG = LoggerFactory.getLogger(BranchWitnesses.class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * are a new cluster's, so a coordinator founds only with a ticket from {@code init}. It must delete
  * the ticket first, so no ticket founds twice. One that is never used expires.
  */
-public record Tickets(Path folder) {
-  private static final Logger LOG = LoggerFactory.getLogger(Tickets.class);
+public record FoundingTickets(Path folder) {
+  private static final Logger LOG = LoggerFactory.getLogger(FoundingTickets.class);
 
   public static final String HELP =
       "A folder of tickets from 'init'. A coordinator with no store founds the cluster only if its"

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain Identity#stamp stamps}. Unlike a {@link Reconciliation} it changes nothing, so the
  * group is searched and written meanwhile.
  */
-final class Audit implements AutoCloseable {
+final class DigestCheck implements AutoCloseable {
   private final int group;
   private final RecordReader.Scan scan;
 
@@ -26,7 +26,7 @@ final class Audit implements AutoCloseable {
   private boolean scanned;
 
   /** Takes over the scan. The index had that digest at that mark, before the scan was opened. */
-  Audit(int group, GroupProgress mark, long indexedDigest, RecordReader.Scan scan) {
+  DigestCheck(int group, GroupProgress mark, long indexedDigest, RecordReader.Scan scan) {
     this.group = group;
     this.scan = scan;
     comparable = scan.depth() == mark.depth() && scan.position() >= mark.position();

@@ -17,7 +17,7 @@ import org.apache.lucene.analysis.miscellaneous.WordDelimiterIterator;
 import org.apache.lucene.analysis.shingle.ShingleFilter;
 
 /** The token filters that split words into parts, or join them to their neighbours. */
-final class Regrouping {
+final class WordPartFilters {
   private static final int LONGEST_SHINGLE = 16;
   private static final int LONGEST_SUBWORD = 255;
   private static final long PART_BYTES = 128;
@@ -67,7 +67,7 @@ final class Regrouping {
   private static final Pattern KIND_RULE =
       Pattern.compile("(?:\\\\u(\\p{XDigit}{4})|\\\\?([\\x00-\\uFFFF]))\\s*+=>\\s*+(\\w++)");
 
-  private Regrouping() {}
+  private WordPartFilters() {}
 
   static UnaryOperator<TokenStream> shingles(Options options) {
     int min = options.integer("min_shingle_size", 2, 2, LONGEST_SHINGLE);

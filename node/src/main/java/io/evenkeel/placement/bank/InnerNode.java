@@ -6,7 +6,7 @@ import io.evenkeel.placement.bank.BankMessage.Statement;
 import io.evenkeel.runtime.Loop;
 
 /** An inner node of the tree, for one term. To its parent it looks like one large server. */
-final class Branch {
+final class InnerNode {
   final Open open;
   private final Post post;
   private final Link link;
@@ -14,7 +14,7 @@ final class Branch {
   private final Beat statements;
   private boolean urgent;
 
-  Branch(Open open, int self, Loop loop, Post post) {
+  InnerNode(Open open, int self, Loop loop, Post post) {
     this.open = open;
     this.post = post;
     children = new ChildTotals(open, self, loop, post);

@@ -12,7 +12,7 @@ import java.util.Set;
  * The ways to leaders that answer this router only through a peer. Their peers still hear them, so
  * they keep the lead however long the link is cut.
  */
-final class Detours {
+final class LeaderDetours {
   private final Map<Integer, Set<Address>> tried = new HashMap<>();
   private final Map<Integer, Address> inUse = new HashMap<>();
 

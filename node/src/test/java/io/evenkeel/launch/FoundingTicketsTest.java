@@ -15,15 +15,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class TicketsTest {
+class FoundingTicketsTest {
   private static final Instant UNTIL = Instant.ofEpochSecond(100);
 
   @TempDir Path dir;
-  private Tickets.Keeper keeper = DurableFiles::delete;
+  private FoundingTickets.Keeper keeper = DurableFiles::delete;
 
   @Test
   void aTicketFoundsOnlyItsOwnClusterOnceAndInTime() throws IOException {
-    var tickets = new Tickets(dir.resolve("tickets"));
+    var tickets = new FoundingTickets(dir.resolve("tickets"));
     tickets.issue(cluster("one"), UNTIL);
 
     assertThat(founds(tickets, "other", 0, "a", UNTIL.minusSeconds(1))).isFalse();
@@ -34,7 +34,7 @@ class TicketsTest {
 
   @Test
   void aTicketThatCannotBeDeletedFoundsNothingAndStopsNoRestart() throws IOException {
-    var tickets = new Tickets(dir.resolve("tickets"));
+    var tickets = new FoundingTickets(dir.resolve("tickets"));
     tickets.issue(cluster("one"), UNTIL);
     assertThat(founds(tickets, "one", 0, "used", Instant.EPOCH)).isTrue();
     tickets.issue(cluster("one"), UNTIL);
@@ -51,7 +51,8 @@ class TicketsTest {
     assertThat(founds(tickets, "one", 0, "empty", UNTIL)).isFalse();
   }
 
-  private boolean founds(Tickets tickets, String id, int coordinator, String disk, Instant now)
+  private boolean founds(
+      FoundingTickets tickets, String id, int coordinator, String disk, Instant now)
       throws IOException {
     tickets.redeem(cluster(id), coordinator, dir.resolve(disk), now, keeper);
     return CoordinatorNode.hasStore(dir.resolve(disk));

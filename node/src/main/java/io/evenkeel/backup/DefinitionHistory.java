@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The {@link Timeline} that the servers' accounts add up to. With it, a round is stored as several,
  * so that each moment gets the definitions of its time. Thread-safe.
  */
-final class Definitions {
+final class DefinitionHistory {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final int SERVERS_AT_ONCE = 256;
 
@@ -38,7 +38,7 @@ final class Definitions {
   /** By server, the map up to which it has given its account. */
   private final Map<Integer, ClusterMap> told = new ConcurrentHashMap<>();
 
-  Definitions(Calls calls) {
+  DefinitionHistory(Calls calls) {
     this.calls = calls;
   }
 
@@ -79,7 +79,7 @@ final class Definitions {
     if (outline.stream().allMatch(each -> texts.containsKey(each.text()))) {
       account = Lists.map(outline, each -> each.withText(texts.get(each.text())));
     } else {
-      account = ask(server, map, true).orElseThrow(Definitions::unanswered);
+      account = ask(server, map, true).orElseThrow(DefinitionHistory::unanswered);
       account.forEach(each -> texts.put(SeenDefinitions.digest(each.text()), each.text()));
     }
     synchronized (this) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the rest. If the new set shares a replica with every such majority, that replica's short wait is
  * enough, since commits need it too. Otherwise the extended leases must be waited out.
  */
-public final class Fence {
+public final class LeaseFence {
   private record Removed(Replica replica, long mapVersion, LeaseEnd promised) {}
 
   private final Replica self;
@@ -42,7 +42,7 @@ public final class Fence {
   private List<Replica> currentSet = List.of();
 
   /** The map is the one that this server acts on. */
-  public Fence(Replica self, Clock clock, Neighbours neighbours, Supplier<ClusterMap> map) {
+  public LeaseFence(Replica self, Clock clock, Neighbours neighbours, Supplier<ClusterMap> map) {
     this.self = self;
     this.clock = clock;
     this.neighbours = neighbours;
@@ -74,7 +74,7 @@ public final class Fence {
   }
 
   /** Takes on what the group that this one was split from had promised. */
-  public void inherit(Fence whole) {
+  public void inherit(LeaseFence whole) {
     removed.addAll(whole.removed);
     earlierSets.addAll(whole.earlierSets);
     endedNanos.putAll(whole.endedNanos);

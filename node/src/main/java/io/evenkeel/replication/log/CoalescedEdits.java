@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * <p>Their receipts are logged after the edit that replaces them. So none is acknowledged without
  * it, and a rider whose receipt is lost has only left a gap in the versions.
  */
-final class Fold {
+final class CoalescedEdits {
   /**
    * @param logged takes its receipt, once that is in the log
    */
@@ -37,7 +37,7 @@ final class Fold {
   private int edits;
 
   /** It has no riders yet. */
-  Fold(Leader leader, Listing stored) {
+  CoalescedEdits(Leader leader, Listing stored) {
     this.leader = leader;
     id = stored.fullId();
     latest = stored;

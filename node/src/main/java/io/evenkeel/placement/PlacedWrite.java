@@ -13,7 +13,8 @@ import java.util.Map;
  * @param charge its entry among the leader's changes in flight
  * @param weight what it has taken of the leader's window
  */
-record Intent(Unplaced write, int server, Map<Integer, Claim> claims, Charge charge, int weight) {
+record PlacedWrite(
+    Unplaced write, int server, Map<Integer, Claim> claims, Charge charge, int weight) {
   /** A write, with all that placing it takes. */
   record Unplaced(int group, int[] candidates, Placer.Step step, WordChange change, boolean bulk) {
     boolean needsWindow() {

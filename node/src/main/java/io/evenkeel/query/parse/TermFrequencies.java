@@ -13,14 +13,14 @@ import java.util.Set;
 import java.util.SortedMap;
 
 /** How many listings have a field, and how many have each of some terms in it. */
-public record WordCounts(long listings, Map<String, Long> byTerm) {
+public record TermFrequencies(long listings, Map<String, Long> byTerm) {
   /**
    * Counts each field's terms in one preliminary search, since the statistics lack new words and
    * blur rare ones. A scroll reads the statistics that its id holds, so that its pages agree.
    */
-  public static Map<String, WordCounts> of(
+  public static Map<String, TermFrequencies> of(
       ParseContext context, SortedMap<String, Set<String>> terms) {
-    Map<String, WordCounts> counts = new HashMap<>();
+    Map<String, TermFrequencies> counts = new HashMap<>();
     if (context.circumstances().purpose() == Circumstances.Purpose.SCROLL) {
       terms.forEach((field, own) -> counts.put(field, estimated(context.statistics(), field, own)));
       return counts;
@@ -35,7 +35,7 @@ public record WordCounts(long listings, Map<String, Long> byTerm) {
                 field,
                 results.hasNext()
                     ? read(results.next(), own, !context.schema().nestedAbove(field).isEmpty())
-                    : new WordCounts(0, Map.of())));
+                    : new TermFrequencies(0, Map.of())));
     return counts;
   }
 
@@ -43,12 +43,13 @@ public record WordCounts(long listings, Map<String, Long> byTerm) {
     return byTerm.getOrDefault(term, 0L);
   }
 
-  private static WordCounts estimated(TermStatistics statistics, String field, Set<String> terms) {
+  private static TermFrequencies estimated(
+      TermStatistics statistics, String field, Set<String> terms) {
     Map<String, Long> byTerm = new HashMap<>();
     terms.stream()
         .filter(term -> statistics.mayExist(field, term))
         .forEach(term -> byTerm.put(term, statistics.docFreq(field, term)));
-    return new WordCounts(statistics.docCount(field), byTerm);
+    return new TermFrequencies(statistics.docCount(field), byTerm);
   }
 
   private static AggPlan plan(String field, Set<String> terms, List<String> nestedAbove) {
@@ -58,17 +59,19 @@ public record WordCounts(long listings, Map<String, Long> byTerm) {
     return nestedAbove.isEmpty() ? each : new AggPlan.Nested(nestedAbove, List.of(each));
   }
 
-  private static WordCounts read(AggPartial result, Set<String> terms, boolean nested) {
+  private static TermFrequencies read(AggPartial result, Set<String> terms, boolean nested) {
     var buckets = (AggPartial.Buckets) result;
     if (nested) {
       List<AggPartial> inner = buckets.subs().getFirst();
-      return inner.isEmpty() ? new WordCounts(0, Map.of()) : read(inner.getFirst(), terms, false);
+      return inner.isEmpty()
+          ? new TermFrequencies(0, Map.of())
+          : read(inner.getFirst(), terms, false);
     }
     Map<String, Long> byTerm = new HashMap<>();
     int bucket = 1;
     for (String term : terms) {
       byTerm.put(term, buckets.counts()[bucket++]);
     }
-    return new WordCounts(buckets.counts()[0], byTerm);
+    return new TermFrequencies(buckets.counts()[0], byTerm);
   }
 }
