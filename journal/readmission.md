@@ -9,11 +9,11 @@ An index that is filled while one of four servers is away is at 1.33x or more, w
 |---|---|
 | Hold writes to the promise during the outage | It bounds nothing, since the absent server's share stays empty. It was [tried](bugs/unlevel-at-a-return.md#the-attempt-on-the-rest), and bulks waited for 7 s. |
 | Give listings to the absent server, with another keeping its account | The only way that keeps words level all through an outage. But it needs a second count of every share, from the standby index, and writes would wait for balance just when a third of some groups' CPU is gone. Not built. |
-| Join all groups but one, and that one when the words are level | It needs no new message, so it would work beside old leaders. But the server would be serving while it passed for absent, and writes would go unchecked until the last moment. Rejected. |
+| Only stay out of one group until the words are level | It needs no new message, so it would work beside old leaders. But writes would go unchecked until the last moment, so it would prove nothing. Rejected. |
 | **Move listings to it once it has caught up, and then join** | Chosen. |
 
-An earlier review had put the last way down as calling the server unhealthy under another name. The difference is that the server does nothing for clients meanwhile: it is in no in-sync set, answers no search, and no commit waits for it.
-But the review was right that no search gets quicker by it, since the neighbours cover until the server joins. What changes is that health and the promise now begin at the same moment.
+An earlier review had put the last way down as calling the server unhealthy under another name. It is right that no search gets quicker by it, since the neighbours cover until the server joins.
+What changes is that writes claim their room before the join, so that being in sync and the promise now begin at the same moment.
 
 ## How
 
@@ -28,7 +28,10 @@ Soft state also lapses by itself if the server fails again, so that writes wait 
 
 ## What it costs
 
-Its groups have two copies in sync for longer. So a group with fewer than two waits for nothing, the rest wait for at most 15 s, and for 1 s if another server is down or another group still needs a whole copy.
+Its groups have two copies in sync for longer. So a group with fewer than two waits for nothing, the rest wait for at most 15 s, and for 1 s if another server is down or another group needs a whole copy.
+A server of 200,000 listings took 3.5 to 9 s under load, nearly all of it to count its words. Before that, its groups [wait for each other's indexes](restarting.md#joining-all-groups-together) for up to 20 s.
+
+At first it also waited after a restart of every node. All servers were then counting their words on full cores, so eight groups lacked their third copy for the whole 15 s. A server that has seen one of its groups with no copy now waits for nothing.
 
 | `verify`, 4 servers on 5 shared cores, load average 80 to 150 | |
 |---|--:|

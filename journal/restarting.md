@@ -166,6 +166,54 @@ Four servers of 75,000 listings shared four cores, at a load average of 40 befor
 **So no gain is shown for complete answers, and the goal of 15 s is missed.** Before, two of the four servers were twice as quick as the others, and had every group between them.
 Of the 19 s, starting Java and opening the store took 6.5, and unpacking the bases 6, before any group was compared. A fifth of the unpacking went on reading the memory figures for each block.
 
+## Two waits that a whole restart had
+
+**Searches waited for term counts.** Only the keepers' memory had them, so after every server had restarted a search waited up to 15 s for a first count. That ran at low priority, and saw only the listings that had been opened.
+The waiting searches filled the router's places, and all others got a 429. The file that notes the newest version now holds its counts too, about 1.2 MB. They serve until every listing can be counted. It is not synced, since a lost or torn file only brings the wait back.
+
+**A server that nobody covered for began its rehearsal.** It stopped at once, but the first frame had already set the compiler to work on the vector loops, while groups still had no copy. It now begins none.
+
+Neither gain was timed by itself. The figures below have both.
+
+## Where a whole restart stands
+
+Four servers of 200,000 listings, a router and three coordinators shared five cores. Each figure is one run. Other work used those cores too, at a load average of 100 to 125 on 32.
+
+| From `up` | No clients | 2,000 searches and 80 writes a second, from `bench` on the same cores |
+|---|--:|--:|
+| Complete answers, s | 13.5 | 39; over 57 |
+| Green, s | 44 | 64; 81 |
+
+The run with no clients lost some time to a first form of [readmission](readmission.md#what-it-costs).
+
+| One server, restarted alone | CPU s | Its floor |
+|---|--:|---|
+| Java's compilers | 12, and 22 once searches come | Java 25's AOT cache holds no compiled code, and [left it as it was](#why-searches-were-shed-and-what-is-left). |
+| Comparing 600,000 listings with the index, and opening 840 MB of bases | 10 | RocksDB takes 40% and the kernel 18%, as each listing is one read from a blob file. Only [a digest in each group's state](index-agreement.md) would spare those. |
+| Counting words | 3.6 | It reads 80M term numbers, at about 45 ns each. |
+| Its rehearsal | 3.4 | |
+| Loading classes and the rest | 4 | The AOT cache would save part of it, but needs a loaded cluster after every build. |
+
+So a server needs some 40 s of one core before it is warm, and **the goals of 15 s and 45 s are missed under load with a core for each server**. Half of that is the compiler, which no setting tried so far has cut further.
+
+## Joining all groups together
+
+A restarted server joined each group as soon as its index had compared it. For the next 10 to 20 s its indexer was busy with the others, so its neighbours' covers and commits waited for it to show edits, and its own share of the CPU went on cold searches.
+Its groups now wait for each other's indexes, for up to 20 s, and it joins them all when it has [counted its words](readmission.md).
+
+That moved the trouble: the server was green before it had answered a real search, and the next machine was stopped while it was cold. So a busy server now keeps health yellow until it has answered 25,000 searches, or for 20 s.
+
+The cluster above was rolled by `bench --event roll` at 2,000 searches a second, on quieter cores. Each row is one run. The two processes that start share the five cores with those that cover for them, as they would not on real machines.
+
+| | From a stop to green, s | Seconds with p99 over 100 ms | The worst second's p99, ms | Slowest write, ms |
+|---|---|--:|--:|--:|
+| Joining group by group | 25; 42; 28 | 11 of 95 | 328 | 505 |
+| Joining together | 17; 22; 23 | 14 of 95 | 442 | 649 |
+| That, and yellow while cold | 24; 44; 33 | 16 of 110 | 309 | 479 |
+
+In the last run the router was of the build before, and the first server was green too soon. **So the roll is still over 100 ms for a few seconds after each stop, and one run each shows no more than that no write took 500 ms.**
+The gain is clearer for `--event kill`, whose worst second while the server rejoined fell from 178 to 71 ms, and its slowest write from 322 to 199.
+
 ## The steps of a start
 
 | Step | What happens |

@@ -1,6 +1,6 @@
 # Cold small servers are slow
 
-Status: open
+Status: fixed
 Kind: other
 
 **Found by** [the run for width](../the-run-for-width.md).
@@ -9,6 +9,8 @@ Kind: other
 
 **Result.** In one run, all 216 were whole, and the slowest took 5.1 s. Nothing was changed, so a client with a shorter timeout would still meet it.
 
-**Cause.** Nothing [rehearses](../the-run-for-width.md#why-the-first-searches-timed-out) below 20,000 listings a server. Rehearsing always would keep the router of every small cluster yellow, and its cores busy, for up to 20 s after each start.
+**Cause.** Nothing [rehearsed](../the-run-for-width.md#why-the-first-searches-timed-out) below 20,000 listings a server. Rehearsing always would keep the router of every small cluster yellow, and its cores busy, for up to 20 s after each start.
 
-**Test.** `OperatorSignalsIT.smallServersAreWarmedUpToo` is expected to fail. It asserts the missing rehearsal, and not the slowness, which no test could time reliably.
+**Fix.** From 500 listings a server, a router sends 500 searches through the cluster, for at most 5 s. That loads the code and has it compiled once.
+
+**Test.** `OperatorSignalsIT.smallServersAreWarmedUpToo` asserts the rehearsal, and not the slowness, which no test could time reliably.

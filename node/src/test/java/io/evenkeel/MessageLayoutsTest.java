@@ -36,6 +36,7 @@ class MessageLayoutsTest {
               "schema.AnalysedListing",
               "statistics.TermCounts",
               "store.Entry",
+              "vitals.Cold",
               "vitals.Joiner",
               "vitals.Stuck",
               "vitals.Troubles")

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.net.FreeAddresses;
 import io.evenkeel.runtime.Wait;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.NodeFolder;
@@ -102,7 +101,6 @@ class OperatorSignalsIT {
   }
 
   @Test
-  @KnownBug(value = "k21-cold-small-servers", failsAt = "the log at the first green")
   void smallServersAreWarmedUpToo() throws IOException {
     try (TestCluster cluster = TestCluster.start(2, 1)) {
       cluster.send("PUT", "/jobs", "{}").orThrow();

@@ -8,6 +8,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
+import io.evenkeel.runtime.WarmUps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,8 +37,7 @@ final class KernelWarmUp {
   private static final int MOST_PLANS = 1_500;
 
   /** A start takes about 4 s besides, and should be over in 10. See journal/restarting.md. */
-  private static final Duration LONGEST =
-      Duration.ofMillis(Long.getLong("evenkeel.rehearsalMillis", 5_000));
+  private static final Duration LONGEST = WarmUps.longest(Duration.ofSeconds(5));
 
   private final Supplier<Snapshot> snapshots;
   private final BooleanSupplier needless;

@@ -175,6 +175,19 @@ public record Health(
         "The disk or search index has stopped on %s. Other servers take over where a working copy is left. Check the disk.");
   }
 
+  /**
+   * This health, but no better than yellow while these servers are too slow to cover for others.
+   */
+  public Health withCold(ClusterMap map, List<Integer> cold) {
+    List<Integer> known = cold.stream().filter(id -> id < map.servers().size()).sorted().toList();
+    return known.isEmpty()
+        ? this
+        : with(
+            Status.YELLOW,
+            "Warming up after a restart: %s. Searches would be slow if another server stopped now."
+                .formatted(names(map, known)));
+  }
+
   private Health without(ClusterMap map, List<Integer> servers, String problem) {
     if (servers.isEmpty()) {
       return this;

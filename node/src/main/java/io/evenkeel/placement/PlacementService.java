@@ -274,11 +274,11 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   public CompletableFuture<Void> readmit(BooleanSupplier following) {
     return steers
         ? Readmission.start(
-            counting,
+            planning, // A recount holds the other up for seconds.
             host.maps(),
             new Readmission.Parts(
                 host.server(),
-                this::announceReturn,
+                () -> counting.execute(this::announceReturn),
                 loads::isPromised,
                 () -> UncheckedWords.areLevel(host.shared(), host.maps()),
                 following))

@@ -26,6 +26,7 @@ import io.evenkeel.tree.RollCall;
 import io.evenkeel.tree.RollCalls;
 import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
+import io.evenkeel.vitals.Cold;
 import io.evenkeel.vitals.DiskReport;
 import io.evenkeel.vitals.Stuck;
 import io.evenkeel.vitals.Troubles;
@@ -154,6 +155,7 @@ public final class Coordination {
             Stream.concat(waiting.join().stream(), troubles.disks().stream()).toList());
     Health health = health(map, silent, mayBeRunning(waiting.join())).withPartialIndexes(partial);
     health = health.withStuck(map, roll.troubles(Stuck.class).stream().map(Stuck::server).toList());
+    health = health.withCold(map, roll.troubles(Cold.class).stream().map(Cold::server).toList());
     health = troubles.addMemoryTo(health);
     for (Lapse lapse : roll.troubles(Lapse.class)) {
       health = health.with(Health.Status.YELLOW, lapse.problem(map));

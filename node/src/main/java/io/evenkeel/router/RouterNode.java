@@ -21,6 +21,7 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.SystemThreads;
 import io.evenkeel.runtime.Threads;
+import io.evenkeel.runtime.WarmUps;
 import io.evenkeel.snapshot.blob.Storage;
 import io.evenkeel.tasks.Tasks;
 import java.io.IOException;
@@ -36,8 +37,7 @@ public final class RouterNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RouterNode.class);
 
   /** The most that a start is delayed to spare the first clients. See journal/router-cpu.md. */
-  private static final Duration REHEARSAL =
-      Duration.ofMillis(Long.getLong("evenkeel.rehearsalMillis", 4000));
+  private static final Duration REHEARSAL = WarmUps.longest(Duration.ofSeconds(4));
 
   /** A method that runs once a search has reached the optimizing compiler by then. */
   private static final int REHEARSED_SEARCHES = 16_000;

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  */
 final class CompilerPriority {
   /** A router's rehearsal sends a few more than this. */
-  private static final long WARM_SEARCHES = 25_000;
+  static final long WARM_SEARCHES = 25_000;
 
   private static final Duration PERIOD = Duration.ofMillis(500);
 

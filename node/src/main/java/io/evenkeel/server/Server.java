@@ -58,10 +58,10 @@ public final class Server implements AutoCloseable {
     return joined;
   }
 
-  /** Whether it is in sync in all its groups, so that another server may be stopped. */
+  /** Whether it is in sync in all its groups and warm, so that another server may be stopped. */
   public boolean isReady() {
     ServerNode now = run;
-    return !closed && now != null && now.isInSync();
+    return !closed && now != null && now.isInSync() && !now.isCold();
   }
 
   private synchronized void startRun(Duration pauseAfterFailure) throws IOException {

@@ -26,6 +26,7 @@ import io.evenkeel.runtime.IdleTime;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.SystemThreads;
 import io.evenkeel.runtime.ThreadLoop;
+import io.evenkeel.runtime.WarmUps;
 import io.evenkeel.snapshot.blob.Storage;
 import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.RecordStore;
@@ -73,6 +74,7 @@ public final class ServerNode implements AutoCloseable {
 
   private volatile Supplier<List<LogPosition>> commits = List::of;
   private volatile BooleanSupplier stuck = () -> false;
+  private volatile BooleanSupplier cold = () -> false;
   private volatile IntPredicate leased = _ -> false;
   private volatile @Nullable Replica serving;
   private volatile boolean closed;
@@ -144,6 +146,10 @@ public final class ServerNode implements AutoCloseable {
   /** Completes when the record store fails. */
   public CompletableFuture<StoreException> failure() {
     return failure;
+  }
+
+  boolean isCold() {
+    return cold.getAsBoolean();
   }
 
   boolean isInSync() {
@@ -260,6 +266,10 @@ public final class ServerNode implements AutoCloseable {
     closers.push(parts::close);
     ServerWiring wiring = parts.wiring();
     wiring.lowerCompilerOnceWarm();
+    if (kept.laidOut() && WarmUps.ARE_ON) {
+      wiring.runIn();
+      cold = wiring::isCold;
+    }
     Replication replication = wiring.replication();
     replication.failure().thenAccept(failure::complete);
     commits = replication::commits;

@@ -34,6 +34,7 @@ import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.RollCalls;
 import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
+import io.evenkeel.vitals.Cold;
 import io.evenkeel.vitals.DiskReport;
 import io.evenkeel.vitals.Joiner;
 import io.evenkeel.vitals.Logbook;
@@ -100,6 +101,7 @@ public final class ServerWiring implements AutoCloseable {
   private final Replication replication;
   private final Loop vitals;
   private final ShareServer shares;
+  private final RunningIn runningIn;
   private volatile Supplier<Troubles> troubles = () -> Troubles.NONE;
 
   /** The server takes no part in its groups until {@link #start}. */
@@ -145,6 +147,7 @@ public final class ServerWiring implements AutoCloseable {
                 host.threads.pool("reads", Math.max(4, host.threads.cores())),
                 host.headroom,
                 host.limits));
+    runningIn = new RunningIn(vitals, this::searches);
     serveHealth();
     MapBarrier.serve(tree, host.maps, replication::outwaitRemoved);
     shares = serveSearches();
@@ -173,6 +176,9 @@ public final class ServerWiring implements AutoCloseable {
     }
     if (level >= Joiner.LEVEL) {
       replication.joiners().forEach(server -> all.add(new Joiner(server)));
+    }
+    if (isCold() && level >= Cold.LEVEL) {
+      all.add(new Cold(self));
     }
     if (all.size() > ofAnyLevel) {
       host.network.level().raise(level); // The map can come before any frame of its level.
@@ -244,6 +250,15 @@ public final class ServerWiring implements AutoCloseable {
   /** For a process of its own, whose compiler no other node shares. */
   void lowerCompilerOnceWarm() {
     CompilerPriority.lowerOnceWarm(vitals, this::searches);
+  }
+
+  /** For a process that has restarted in a cluster that clients may be using. */
+  void runIn() {
+    runningIn.start();
+  }
+
+  boolean isCold() {
+    return runningIn.isCold();
   }
 
   /** How many cheap searches it has answered. */

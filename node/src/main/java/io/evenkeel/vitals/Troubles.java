@@ -26,6 +26,7 @@ public record Troubles(
     Codec.accept(Troubles.class);
     Codec.accept(Stuck.class);
     Codec.accept(Joiner.class);
+    Codec.accept(Cold.class);
   }
 
   /** Those of all the servers that answered. */

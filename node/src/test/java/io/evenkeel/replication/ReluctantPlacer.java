@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Places by hash. An id that starts with "reluctant" waits at every third attempt or is passed
@@ -20,6 +22,8 @@ import java.util.Queue;
 final class ReluctantPlacer implements Placer {
   /** How often a part has been found to lack its turn. */
   int turnsLacked;
+
+  CompletableFuture<Void> readmission = CompletableFuture.completedFuture(null);
 
   private final Queue<Waiter> queue = new PriorityQueue<>(Comparator.comparing(Waiter::rank));
 
@@ -35,6 +39,11 @@ final class ReluctantPlacer implements Placer {
 
   ReluctantPlacer(Loop loop) {
     this.loop = loop;
+  }
+
+  @Override
+  public CompletableFuture<Void> readmit(BooleanSupplier following) {
+    return readmission;
   }
 
   void giveTurn() {

@@ -49,6 +49,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private boolean failing;
   private boolean anotherIsUnready;
   private boolean redefined;
+  private int opening = -1;
 
   public SimIndex(Loop loop, RecordReader store, MapSource maps) {
     this.loop = loop;
@@ -121,6 +122,11 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     anotherIsUnready = true;
   }
 
+  /** Is not ready for that group until resumed. */
+  public void keepOpening(int group) {
+    opening = group;
+  }
+
   /** Behaves as if searches that name another map used a second edition, which never stalls. */
   public void addEdition() {
     redefined = true;
@@ -140,6 +146,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     full = false;
     failing = false;
     anotherIsUnready = false;
+    opening = -1;
     crawling = false;
     stalled = false;
     stepSoon();
@@ -241,7 +248,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   @Override
   public long readyPosition(int group) {
     Held held = groups.get(group);
-    return held == null || failing ? NOT_READY : held.searchable;
+    return held == null || failing || group == opening ? NOT_READY : held.searchable;
   }
 
   @Override

@@ -95,9 +95,7 @@ public final class Follower {
     consider(append.pledge());
     wantsSearchable = append.wantsSearchable();
     rollCall = Math.max(rollCall, append.rollCall());
-    if (!member.inSync()
-        && matched >= append.committed()
-        && member.searchable() != IndexProgress.NOT_READY) {
+    if (!member.inSync() && matched >= append.committed()) {
       member.host.reentry.caughtUp(member);
     }
 

@@ -42,17 +42,36 @@ import org.slf4j.LoggerFactory;
  * search costs five times as much, and half of the cluster's usual load would drown it.
  *
  * <p>It waits until an index is large, and gives way to clients, whose searches do the same job. A
- * router that finds a large index when it starts is not green until it is over.
+ * small index gets a brief one meanwhile, since the very first searches load so much code that they
+ * take seconds. A router that finds an index when it starts is not green until it is over.
  */
 public final class DressRehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(DressRehearsal.class);
 
-  /** Searches of an index with fewer listings on each server are quick enough as they are. */
-  private static final int LEAST_LISTINGS = 20_000;
+  /** How far it has gone, or is to go, in rising order. */
+  private enum Extent {
+    NONE(0, 0, Duration.ZERO),
+    BRIEF(500, 500, Duration.ofSeconds(5)),
+    FULL(20_000, 30_000, Duration.ofSeconds(20));
+
+    final int listingsPerServer;
+    final int searches;
+    final Duration longest;
+
+    Extent(int listingsPerServer, int searches, Duration longest) {
+      this.listingsPerServer = listingsPerServer;
+      this.searches = searches;
+      this.longest = longest;
+    }
+
+    static Extent of(long listings, long servers) {
+      long each = listings / Math.max(1, servers);
+      return each >= FULL.listingsPerServer ? FULL : each >= BRIEF.listingsPerServer ? BRIEF : NONE;
+    }
+  }
 
   private static final int SAMPLED_LISTINGS = 100;
-  private static final int SEARCHES = 30_000;
-  private static final Duration LONGEST = Duration.ofSeconds(20);
+  private static final Duration LONGEST = Extent.FULL.longest;
   private static final int DISTINCT_SEARCHES = 4_000;
 
   /** More searches than this within a pause are clients' load, and not just a look. */
@@ -65,6 +84,7 @@ public final class DressRehearsal {
   private final Coordination coordination;
   private final Traffic clients;
   private final @Nullable HttpSecurity security;
+  private Extent done = Extent.NONE;
 
   /** {@code clients} counts the real searches. */
   public DressRehearsal(Searcher searcher, Traffic clients, @Nullable HttpSecurity security) {
@@ -81,15 +101,17 @@ public final class DressRehearsal {
 
   private void run() {
     try {
-      for (long before = clients.total(); !rehearse(before); ) {
+      for (long before = clients.total(); rehearse(before) != Extent.FULL; ) {
         coordination.warmingUp(false);
+        long listings;
         do {
           before = clients.total();
+          listings = mostListings();
           Thread.sleep(PAUSE);
           if (hasClients(before)) {
             return;
           }
-        } while (!mayHaveLargeIndex());
+        } while (!isDue(listings));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -101,35 +123,54 @@ public final class DressRehearsal {
   }
 
   /** A search would tell for sure, but makes a load dearer for as long as searches go on. */
-  private boolean mayHaveLargeIndex() {
+  private long mostListings() {
+    return coordination.map().indexes().stream()
+        .mapToLong(searcher.service()::roughSize)
+        .max()
+        .orElse(0);
+  }
+
+  /** An index that is still growing may soon be large, so a brief one waits. */
+  private boolean isDue(long listingsBefore) {
     ClusterMap map = coordination.map();
     long serving =
         map.groups().stream().flatMap(group -> map.serving(group).stream()).distinct().count();
-    return map.indexes().stream()
-        .anyMatch(index -> searcher.service().roughSize(index) >= LEAST_LISTINGS * serving);
+    long listings = mostListings();
+    Extent due = Extent.of(listings, serving);
+    return due == Extent.FULL || (due.compareTo(done) > 0 && listings == listingsBefore);
   }
 
-  /** Returns false if it has found no large index in time. */
-  private boolean rehearse(long clientsBefore) throws IOException, InterruptedException {
+  /** Rehearses on the largest index that it finds in time, if that takes it further. */
+  private Extent rehearse(long clientsBefore) throws IOException, InterruptedException {
     while (!coordination.map().laidOut()) {
       Thread.sleep(RETRY);
     }
     long deadlineNanos = System.nanoTime() + LONGEST.toNanos();
     BooleanSupplier wanted =
         () -> System.nanoTime() - deadlineNanos < 0 && !hasClients(clientsBefore);
+    OpenIndex largest = null;
+    Extent extent = done;
     for (IndexInfo info : coordination.map().indexes()) {
       var index = new OpenIndex(info, Schema.parse(info.definition()));
       SearchResult size = searchWhole(index, "{\"size\":0,\"track_total_hits\":true}", wanted);
-      if (size != null && size.merged().total() >= (long) LEAST_LISTINGS * size.servers()) {
-        int hits = Math.min(SAMPLED_LISTINGS, index.schema().resultWindow());
-        SearchResult sample = searchWhole(index, "{\"size\":" + hits + "}", wanted);
-        if (sample != null && !sample.page().isEmpty()) {
-          rehearse(index, sample, clientsBefore);
-          return true;
-        }
+      Extent its = size == null ? Extent.NONE : Extent.of(size.merged().total(), size.servers());
+      if (its.compareTo(extent) > 0) {
+        largest = index;
+        extent = its;
+      }
+      if (extent == Extent.FULL) {
+        break;
       }
     }
-    return false;
+    if (largest != null) {
+      int hits = Math.min(SAMPLED_LISTINGS, largest.schema().resultWindow());
+      SearchResult sample = searchWhole(largest, "{\"size\":" + hits + "}", wanted);
+      if (sample != null && !sample.page().isEmpty()) {
+        rehearse(largest, sample, extent, clientsBefore);
+        done = extent;
+      }
+    }
+    return done;
   }
 
   /** Until then the servers need their cores to open their indexes. */
@@ -166,7 +207,7 @@ public final class DressRehearsal {
     return null;
   }
 
-  private void rehearse(OpenIndex index, SearchResult sample, long clientsBefore)
+  private void rehearse(OpenIndex index, SearchResult sample, Extent extent, long clientsBefore)
       throws IOException {
     Map<String, JsonNode> listings = new LinkedHashMap<>();
     for (SearchResult.Shown shown : sample.page()) {
@@ -174,7 +215,8 @@ public final class DressRehearsal {
       listings.put(listing.id(), StrictJson.MAPPER.readTree(requireNonNull(listing.source())));
     }
     var likely = new LikelySearches(index.schema(), listings);
-    List<String> bodies = Stream.generate(likely::next).limit(DISTINCT_SEARCHES).toList();
+    List<String> bodies =
+        Stream.generate(likely::next).limit(Math.min(DISTINCT_SEARCHES, extent.searches)).toList();
     var unheard = new SlowLog(LONGEST.multipliedBy(2));
     var log = new SearchLog("", new Traffic("rehearsal"), unheard, coordination, searcher.clock());
     String secret = "/" + UUID.randomUUID() + "/";
@@ -194,10 +236,12 @@ public final class DressRehearsal {
         new HttpWarmUp.Script(
             route,
             secret + URLEncoder.encode(index.name(), UTF_8),
-            SEARCHES,
+            extent.searches,
             number -> bodies.get(number % bodies.size()),
             () -> hasClients(clientsBefore));
     LOG.info(
-        "Rehearsed {} searches of {}", HttpWarmUp.run(security, script, LONGEST), index.name());
+        "Rehearsed {} searches of {}",
+        HttpWarmUp.run(security, script, extent.longest),
+        index.name());
   }
 }
