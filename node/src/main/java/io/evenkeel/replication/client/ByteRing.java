@@ -19,8 +19,19 @@ final class ByteRing {
   static final long NOWHERE = -1;
   static final int LARGEST_ENTRY = 64 << 10;
 
-  /** No entry spans two. */
-  private static final int CHUNK_BYTES = 4 * LARGEST_ENTRY;
+  /** No entry spans two chunks. */
+  private static final int LEAST_CHUNK_BYTES = 4 * LARGEST_ENTRY;
+
+  /**
+   * A region of a router's heap. An array that fills one is never copied, where smaller ones made
+   * the collector pause for 100 ms and more while the ring filled.
+   */
+  private static final int MOST_CHUNK_BYTES = 4 << 20;
+
+  private static final int LEAST_CHUNKS = 16;
+
+  /** A chunk's array is shorter by this much, so that its header fits the region too. */
+  private static final int UNUSED_BYTES = 256;
 
   /** A cache line. With the table under half full, hardly any set overflows. */
   private static final int SET_PLACES = 8;
@@ -41,6 +52,7 @@ final class ByteRing {
   /** The table takes its full size past this, while moving its entries is still quick. */
   private static final long SMALL_TABLE_BYTES = 4 << 20;
 
+  private final int chunkBytes;
   private final byte[][] chunks;
   private final long capacity;
 
@@ -54,8 +66,10 @@ final class ByteRing {
   private long loaded;
 
   ByteRing(long bytes) {
-    chunks = new byte[(int) (bytes / CHUNK_BYTES)][];
-    capacity = (long) chunks.length * CHUNK_BYTES;
+    chunkBytes =
+        Math.clamp(Long.highestOneBit(bytes / LEAST_CHUNKS), LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES);
+    chunks = new byte[(int) (bytes / chunkBytes)][];
+    capacity = (long) chunks.length * chunkBytes;
     end = 2 * capacity;
   }
 
@@ -88,7 +102,7 @@ final class ByteRing {
     byte[] chunk = chunks[chunkOf(address)];
     long sum = 0;
     for (int line = 0; line <= USUAL_ENTRY_BYTES; line += LINE_BYTES) {
-      sum += chunk[offsetOf(address + line)];
+      sum += chunk[Math.min(offsetOf(address) + line, chunk.length - 1)];
     }
     return sum;
   }
@@ -111,12 +125,12 @@ final class ByteRing {
     if (length > LARGEST_ENTRY || capacity == 0) {
       return;
     }
-    if (offsetOf(end) + length > CHUNK_BYTES) {
-      end += CHUNK_BYTES - offsetOf(end);
+    if (offsetOf(end) + length > chunkBytes - UNUSED_BYTES) {
+      end += chunkBytes - offsetOf(end);
     }
     if (chunks[chunkOf(end)] == null) {
-      chunks[chunkOf(end)] = new byte[CHUNK_BYTES];
-      growTableFor((chunkOf(end) + 1L) * CHUNK_BYTES);
+      chunks[chunkOf(end)] = new byte[chunkBytes - UNUSED_BYTES];
+      growTableFor((chunkOf(end) + 1L) * chunkBytes);
     }
     enter(hash, end);
     LONGS.set(chunks[chunkOf(end)], offsetOf(end), hash);
@@ -187,10 +201,10 @@ final class ByteRing {
   }
 
   private int chunkOf(long address) {
-    return (int) (address / CHUNK_BYTES % chunks.length);
+    return (int) ((address >>> Integer.numberOfTrailingZeros(chunkBytes)) % chunks.length);
   }
 
-  private static int offsetOf(long address) {
-    return (int) (address % CHUNK_BYTES);
+  private int offsetOf(long address) {
+    return (int) address & (chunkBytes - 1);
   }
 }

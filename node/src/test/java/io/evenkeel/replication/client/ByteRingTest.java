@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Hashes;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -49,6 +50,22 @@ class ByteRingTest {
             .filter(i -> ring.find(Hashes.of("id-" + i)) == ByteRing.NOWHERE)
             .count();
     assertThat(lost).isLessThan(entries / 1000);
+  }
+
+  @Test
+  void entriesOfAnySizeStayWholeAtTheEndsOfTheLargestChunks() {
+    var ring = new ByteRing(64 << 20);
+    var random = new Random(1);
+    for (long hash = 0; hash < 500_000; hash++) {
+      byte[] value = new byte[random.nextInt(hash % 100 == 0 ? 60_000 : 20)];
+      Arrays.fill(value, (byte) hash);
+      var entry = new ByteWriter();
+      entry.writeBytes(value);
+      ring.put(hash, entry.view());
+      ring.prefetch(new long[] {hash});
+
+      assertThat(Arrays.equals(ring.read(ring.find(hash)).readBytes(), value)).isTrue();
+    }
   }
 
   @Test
