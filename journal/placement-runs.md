@@ -50,3 +50,19 @@ These are medians of three alternating steps of 4 s, on an overloaded machine. S
 | Two choices | A phrase with slop | 1.06x | 12.9 ms, 11.2 ms | 315/s, 310/s |
 
 Balance buys nothing measurable in the top rate for a plain word, and about a quarter of it for a phrase with slop.
+
+## Before swaps of members
+
+These are later than the runs above, by the same method.
+These runs were on an overloaded machine, with a load average of 70 to 200. Those that were timed had 4 shared cores for all nodes and the client.
+
+| Scenario | Runs | Peak | Took | Peak with hashing, in 2 runs |
+|---|---|---|---|---|
+| `load` | 6 | 1.25x to 1.26x | 50 to 72 s | 1.54x, 1.71x |
+| `purge`: 30% deleted by query | 6 | 1.26x to 1.27x | 31 to 58 s | 1.51x, 1.57x |
+| `lopsided-word`: a word added to 600 listings of one server | 9, on 4 clusters | 1.29x | 31 to 60 s | 6.0x |
+| The same, where health named the word as [unlevelable](../docs/placement.md#stuck-words) | 9, on 1 cluster | 1.39x to 1.47x | 22 to 52 s | |
+| The same, where health was not recorded | 1 | 1.33x, for 2 s | | |
+
+These runs predate even layouts and swaps of members. On the cluster that reached 1.47x, nine tenths of the word's listings could reach only four of the six servers, and it stayed above 1.3x.
+Beside `lopsided-word`, up to 13 of some 3,000 single writes were refused. Five more runs, three of them of `lopsided-word`, ended when a request outlasted the client's 60 s. None of those had passed 1.3x.

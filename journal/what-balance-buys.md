@@ -11,6 +11,17 @@ for 70, 777 and 26 s, so the second run was much disturbed.
 Steps take 4 s, and flat out means 128 clients. Hits are not checked. No search was refused or partial, and every audit of the counts agreed. Hashing gives four servers
 unequal shares, so its even word is at 1.33x. Two choices moved 48,000 to 51,631 listings, and never passed 1.22x.
 
+## In short
+
+Each figure is one run's median of three steps.
+
+| Placement | Word | Busiest server | A phrase with slop on that server, p50 ms | The phrase flat out, searches/s | The word alone flat out, searches/s |
+|---|---|---|---|---|---|
+| Hashing | Even | 1.33x to 1.34x | 31; 30; 22 | 40; 38; 50 | 5,068; 3,862; 7,373 |
+| Hashing | Doubled | 2.00x | 45; 34; 32 | 39; 29; 50 | 4,305; 3,635; 4,257 |
+| Two choices | Even | 1.06x to 1.07x | 25; 25; 18 | 45; 43; 59 | 8,561; 8,568; 4,233 |
+| Two choices | Doubled | 1.13x to 1.22x | 24; 25; 17 | 45; 46; 68 | 4,420; 7,694; 9,504 |
+
 ## Every step
 
 The steady rate is 70% of the even word's top rate in that cluster, so it differs between clusters.
