@@ -15,6 +15,8 @@ No listing was lost. Each machine of the upgrade was green again within about 15
 | Whether an upgrade can roll was given by commit hashes, which an operator cannot see. Four builds all gave 0.2.0. | This one is 0.3.0. The others are told apart by their feature level. |
 | The trail of a write or a search named four classes, and skipped most hops between them. | Each trail has the main hops, with their nodes and jobs. |
 
+The new steps for a backup and an upgrade were then followed from the archive of 0.3.0, and worked as written.
+
 Naming servers after `--host` would have prevented the first. It was not done: a store keeps its server's name, so a changed default would stop every server whose `--host` is not its host name.
 Numbering the earlier releases 0.2.1 and 0.2.2 was dropped too, since those builds would still say 0.2.0.
 
