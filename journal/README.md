@@ -138,6 +138,8 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Analysing a listing](analysing-listings.md), and [changing a built-in analyzer](analysis-versions.md)
 - [Folding](folding.md), and [the cost of indexing in Lucene](indexing-cost.md) before it
 - [Lean bases, large servers and cheaper loads](lean-bases.md)
+- [Paging out standby, and folds through the disk](paging-out-standby.md)
+- [What a load costs](cost-of-a-load.md)
 - [An unreadable definition is a schema without fields](unreadable-definitions.md)
 
 ## Measuring

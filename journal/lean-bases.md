@@ -83,5 +83,5 @@ The second may still have had the leak. At a start on the busy machine, over a q
 
 ## What would reach the goals
 
-Bases alone are 1.8 GB of a server of 200,000. The large step left is to index two of a listing's three copies, or to leave the second standby on disk until it is needed.
+[Paging out standby](paging-out-standby.md) came later. Bases alone are 1.8 GB of a server of 200,000. The large step left is to index two of a listing's three copies, or to leave the second standby on disk until it is needed.
 That would give 6.2 KB of memory, and in the first form 4.4 KB of bases on disk and a third off indexing. But the loss of two members at once would give partial answers for some seconds, and routers would have to know which member can cover.
