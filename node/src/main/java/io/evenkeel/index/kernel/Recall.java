@@ -146,13 +146,17 @@ final class Recall {
   static @Nullable Recall of(Reuse reuse, Plan plan, List<ShownSegment> segments) {
     int bases = 0;
     for (int i = 0; i < segments.size(); i++) {
-      bases += isWorthKnowing(segments.get(i).segment()) ? 1 : 0;
+      bases += isWorthKnowing(segments.get(i)) ? 1 : 0;
     }
     return bases == 0 || !plan.after().isEmpty() ? null : new Recall(reuse, plan, bases);
   }
 
-  private static boolean isWorthKnowing(Segment segment) {
-    return segment.size() >= LEAST_SLOTS && !segment.isGrowing();
+  /** A base is in order of owner, so a cover sees few of its runs. */
+  private static boolean isWorthKnowing(ShownSegment shown) {
+    Segment segment = shown.segment();
+    return segment.size() >= LEAST_SLOTS
+        && !segment.isGrowing()
+        && 2 * Long.bitCount(shown.slots().runs) > Slots.runsOf(segment.size());
   }
 
   private Recall(Reuse reuse, Plan plan, int bases) {
@@ -187,7 +191,7 @@ final class Recall {
 
   /** What is known of the search in a segment, which it may work out now. */
   @Nullable Found find(ShownSegment shown, Compiler compiler, Scratch scratch) {
-    if (!(whole.sought || (lead != null && lead.sought)) || !isWorthKnowing(shown.segment())) {
+    if (!(whole.sought || (lead != null && lead.sought)) || !isWorthKnowing(shown)) {
       return null;
     }
     KnownMatches known = whole.find(shown, compiler, scratch);
