@@ -13,7 +13,8 @@
  * part is logged.
  *
  * <p>Each package under it uses only those before it here: {@code leases}, {@code member}, {@code
- * catchup}, {@code moves}, {@code log}, {@code reads}, {@code server} and {@code client}.
+ * catchup}, {@code moves}, {@code log}, {@code cache}, {@code reads}, {@code server} and {@code
+ * client}.
  */
 @NullMarked
 package io.evenkeel.replication;

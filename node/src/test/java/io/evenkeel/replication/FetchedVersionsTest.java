@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,16 @@ class FetchedVersionsTest {
     }
   }
 
+  /** Shows how many sources it has been applied to, so that a second read would differ. */
+  record Numbered(String mark) implements Excerpt {
+    static final AtomicInteger APPLIED = new AtomicInteger();
+
+    @Override
+    public byte[] apply(byte[] source) {
+      return (mark + APPLIED.incrementAndGet() + new String(source, UTF_8)).getBytes(UTF_8);
+    }
+  }
+
   @BeforeEach
   void countReads() {
     Codec.accept(FirstBytes.class);
@@ -43,8 +55,12 @@ class FetchedVersionsTest {
   }
 
   private String fetch(Wanted version, Excerpt excerpt) {
+    return fetch(rig.router, version, excerpt);
+  }
+
+  private String fetch(DocumentClient router, Wanted version, Excerpt excerpt) {
     var read =
-        rig.router.fetch(
+        router.fetch(
             rig.indexId(),
             List.of(version),
             excerpt,
@@ -62,6 +78,19 @@ class FetchedVersionsTest {
   void aVersionIsAskedForOnce() {
     assertThat(List.of(fetch(one), fetch(one), fetch(one))).containsOnly("one");
     assertThat(asked).isOne();
+  }
+
+  @Test
+  void aServerReadsAnExcerptOnceForAllRouters() {
+    Codec.accept(Numbered.class);
+    Numbered.APPLIED.set(0);
+
+    assertThat(fetch(rig.router, one, new Numbered("a"))).isEqualTo("a1one");
+    assertThat(fetch(rig.otherRouter, one, new Numbered("a"))).isEqualTo("a1one");
+    assertThat(asked).isEqualTo(2);
+    assertThat(fetch(rig.otherRouter, one, new Numbered("b"))).isEqualTo("b2one");
+    assertThat(fetch(rig.router, put("two"), new Numbered("b"))).isEqualTo("b3two");
+    assertThat(fetch(rig.router, one, new Numbered("b"))).isEqualTo("b4one");
   }
 
   @Test

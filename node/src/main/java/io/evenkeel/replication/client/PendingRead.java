@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Wanted;
+import io.evenkeel.replication.cache.Excerpts;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.store.Listing;

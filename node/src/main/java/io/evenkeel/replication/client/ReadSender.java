@@ -10,6 +10,8 @@ import io.evenkeel.replication.ClientMessage.ReadReply;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.Wanted;
+import io.evenkeel.replication.cache.Excerpts;
+import io.evenkeel.replication.cache.ListingCache;
 import io.evenkeel.replication.client.PendingRead.Lookup;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;

@@ -18,10 +18,11 @@ import io.evenkeel.replication.Wanted;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.replication.cache.Excerpts;
+import io.evenkeel.replication.cache.ListingCache;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DetourNetwork;
-import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
@@ -42,8 +43,6 @@ import org.jspecify.annotations.Nullable;
 /** The {@link DocumentClient} that talks to the servers. A node has at most one. */
 public final class RemoteDocuments implements DocumentClient {
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(3);
-  private static final long CACHE_BYTES =
-      Long.getLong("evenkeel.listingCacheBytes", HeapShare.CACHED_LISTINGS.mostBytes());
   private static final int SCAN_TRIES = 8;
   private static final Duration RETRY = Duration.ofMillis(500);
 
@@ -56,7 +55,7 @@ public final class RemoteDocuments implements DocumentClient {
   private final Convoys convoys;
   private final ReadSender reads;
   private final RefreshSender refreshes;
-  private final ListingCache cache = new ListingCache(CACHE_BYTES);
+  private final ListingCache cache = new ListingCache(ListingCache.ROUTER_BYTES);
   private final Excerpts excerpts = new Excerpts();
 
   /**

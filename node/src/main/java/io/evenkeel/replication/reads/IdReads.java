@@ -5,11 +5,13 @@ import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ReadReply;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Wanted;
+import io.evenkeel.replication.cache.ServerCache;
 import io.evenkeel.replication.member.Clearance;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Standing;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Futures;
+import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Stamps;
 import io.evenkeel.store.StoreException;
@@ -49,6 +51,7 @@ final class IdReads {
   private final ReadIds request;
   private final @Nullable ReadResult[] findings;
   private final Map<Integer, Held> held = new TreeMap<>();
+  private ServerCache.@Nullable Section cache;
   private long bytes;
 
   IdReads(Reads reads, Host host, Address from, ReadIds request) {
@@ -72,6 +75,7 @@ final class IdReads {
   /** Reads the ids that have no finding yet. The polls say, by group, whether each settled. */
   private void readRest(Map<Integer, CompletableFuture<Boolean>> polls) {
     var doubted = new TreeSet<Integer>();
+    cache = reads.cache.of(request.excerpt());
     try {
       for (int i = 0; i < findings.length && (bytes == 0 || bytes < request.mostBytes()); i++) {
         if (findings[i] == null && !held.containsKey(i)) {
@@ -110,12 +114,9 @@ final class IdReads {
     if (before == null || !reads.has(before, hash) || (poll != null && !poll.join())) {
       return ReadResult.UNCONFIRMED;
     }
-    Listing version =
-        wanted.namesAVersion()
-            ? before.log().version(request.indexId(), hash, id, wanted.term(), wanted.seqNo())
-            : null;
+    ReadResult version = wanted.namesAVersion() ? version(before.log(), wanted, hash) : null;
     if (version != null) {
-      return resultOf(version.withStamps(Stamps.NONE)); // They would only fill routers' caches.
+      return version;
     }
     long committed = before.log().committed();
     if (poll == null && before.doubts(id, committed)) {
@@ -136,13 +137,33 @@ final class IdReads {
     return null;
   }
 
+  /** Null if the version is gone. */
+  private @Nullable ReadResult version(GroupLog log, Wanted wanted, long hash) {
+    Listing listing = cache == null ? null : cache.find(request.indexId(), wanted, hash);
+    if (listing != null) {
+      return found(listing);
+    }
+    listing = log.version(request.indexId(), hash, wanted.id(), wanted.term(), wanted.seqNo());
+    if (listing == null) {
+      return null;
+    }
+    ReadResult result = resultOf(listing.withStamps(Stamps.NONE)); // They would only fill caches.
+    if (cache != null && result instanceof ReadResult.Found(Listing cut)) {
+      cache.put(cut);
+    }
+    return result;
+  }
+
   private ReadResult resultOf(@Nullable Listing listing) {
     if (listing == null || listing.deleted()) {
       return listing == null ? ReadResult.ABSENT : new ReadResult.Absent(listing.version());
     }
-    Listing wanted = listing.cutTo(request.excerpt());
-    bytes += wanted.bytes();
-    return new ReadResult.Found(wanted);
+    return found(listing.cutTo(request.excerpt()));
+  }
+
+  private ReadResult found(Listing cut) {
+    bytes += cut.bytes();
+    return new ReadResult.Found(cut);
   }
 
   private void reply() {

@@ -15,6 +15,7 @@ import io.evenkeel.replication.ScanPage;
 import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
+import io.evenkeel.replication.cache.ServerCache;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.SearchedShare;
@@ -39,6 +40,7 @@ public final class Reads implements ShareGuard {
   private static final int SCAN_TRIES = 20;
   private static final Duration SCAN_PAUSE = Duration.ofMillis(10);
 
+  final ServerCache cache = new ServerCache();
   private final Host host;
   private final Map<Integer, Member> members;
 

@@ -1,4 +1,4 @@
-package io.evenkeel.replication.client;
+package io.evenkeel.replication.cache;
 
 import io.evenkeel.wire.ByteReader;
 import java.lang.invoke.MethodHandles;

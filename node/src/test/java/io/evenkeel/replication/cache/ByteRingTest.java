@@ -1,4 +1,4 @@
-package io.evenkeel.replication.client;
+package io.evenkeel.replication.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,9 +1,10 @@
-package io.evenkeel.replication.client;
+package io.evenkeel.replication.cache;
 
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Wanted;
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.wire.ByteReader;
@@ -13,22 +14,26 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hits that a router has shown lately: one version of each id, as the excerpt last asked for. A
- * version never changes, so a search that finds it again asks nobody. Thread-safe.
+ * The hits that have been shown lately: one version of each id, as the excerpt last asked for. A
+ * version never changes, so a search that finds it again needs no read. Thread-safe.
  */
-final class ListingCache {
+public final class ListingCache {
+  /** The size of a router's, which is also the most that a server's may have. */
+  public static final long ROUTER_BYTES =
+      Long.getLong("evenkeel.listingCacheBytes", HeapShare.CACHED_LISTINGS.mostBytes());
+
   /** Nothing is charged for what {@link #findPage} gives, so it stops past this. */
   private static final int MOST_PAGE_BYTES = 256 << 10;
 
   private final ByteRing ring;
   private final ByteWriter entry = new ByteWriter();
 
-  ListingCache(long bytes) {
+  public ListingCache(long bytes) {
     ring = new ByteRing(bytes);
   }
 
   /** For each of a few versions, its listing or null. They all wait for memory at once. */
-  @Nullable ReadResult[] findPage(long indexId, List<Wanted> versions, long excerptNumber) {
+  public @Nullable ReadResult[] findPage(long indexId, List<Wanted> versions, long excerptNumber) {
     long[] keys = new long[versions.size()];
     for (int i = 0; i < keys.length; i++) {
       keys[i] = Hashes.of(versions.get(i).id()) ^ indexId;
@@ -47,7 +52,8 @@ final class ListingCache {
     return found;
   }
 
-  synchronized @Nullable Listing find(long indexId, Wanted wanted, long hash, long excerptNumber) {
+  public synchronized @Nullable Listing find(
+      long indexId, Wanted wanted, long hash, long excerptNumber) {
     long address = wanted.namesAVersion() ? ring.find(hash ^ indexId) : ByteRing.NOWHERE;
     if (address == ByteRing.NOWHERE) {
       return null;
@@ -80,7 +86,7 @@ final class ListingCache {
   }
 
   /** An entry has what names the version, and then what a hit can show of it. */
-  synchronized void put(Listing listing, long excerptNumber) {
+  public synchronized void put(Listing listing, long excerptNumber) {
     byte[] source = requireNonNull(listing.source());
     if (source.length < ByteRing.LARGEST_ENTRY) {
       entry.clear();

@@ -1,4 +1,4 @@
-package io.evenkeel.replication.client;
+package io.evenkeel.replication.cache;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -9,20 +9,20 @@ import java.util.concurrent.atomic.AtomicLong;
  * Numbers the excerpts in use. A client can send any number of large ones, so cached listings keep
  * only the number. One that is forgotten gets a new number, and merely misses. Thread-safe.
  */
-final class Excerpts {
+public final class Excerpts {
   private static final int KEPT = 32;
 
   /** One excerpt, and how large it makes listings. The size belongs to the reads' loop. */
-  static final class Known {
+  public static final class Known {
     private static final int LISTINGS_AVERAGED = 32;
 
     /** Room for twice the usual size, so that few replies have to be cut short. */
     private static final int MARGIN = 2;
 
-    final Excerpt excerpt;
+    public final Excerpt excerpt;
 
     /** Excerpts that differ never share it. */
-    final long number;
+    public final long number;
 
     private long usualBytes = 8 << 10;
 
@@ -31,12 +31,12 @@ final class Excerpts {
       this.number = number;
     }
 
-    void saw(long listingBytes) {
+    public void saw(long listingBytes) {
       usualBytes += (listingBytes - usualBytes) / LISTINGS_AVERAGED;
     }
 
     /** The room to allow for that many listings. */
-    long likelyBytes(int listings) {
+    public long likelyBytes(int listings) {
       return MARGIN * usualBytes * listings;
     }
   }
@@ -48,7 +48,7 @@ final class Excerpts {
           .maximumSize(KEPT)
           .build(excerpt -> new Known(excerpt, numbers.incrementAndGet()));
 
-  Known of(Excerpt excerpt) {
+  public Known of(Excerpt excerpt) {
     return known.get(excerpt);
   }
 }
