@@ -41,12 +41,11 @@ final class HttpExchange {
   private static final int OVERHEAD_BYTES = 1024;
 
   /**
-   * Where work leaves the I/O thread.
+   * Where a request runs.
    *
-   * @param quick renders small responses, and does nothing that could hold them up
    * @param workers virtual threads, for all that blocks or may take long
    */
-  record Threads(IoThread io, RenderThread quick, Executor workers) {
+  record Threads(IoThread io, Executor workers) {
     void runOnWorker(Runnable task) {
       if (Thread.currentThread().isVirtual()) {
         task.run();
@@ -196,7 +195,7 @@ final class HttpExchange {
               if (failure != null) {
                 done.accept(render(failure));
               } else if (renderer.isQuick(answer)) {
-                threads.quick().execute(() -> done.accept(render(request, answer)));
+                done.accept(render(request, answer));
               } else {
                 threads.runOnWorker(() -> done.accept(render(request, answer)));
               }
@@ -213,7 +212,7 @@ final class HttpExchange {
     if (request.route().isBlocking() && request.route().role() != Role.READ) {
       permit.require();
     }
-    Executor home = request.route().isBlocking() ? threads.workers() : threads.quick();
+    Executor home = request.route().isBlocking() ? threads.workers() : Runnable::run;
     try {
       return request
           .route()

@@ -25,7 +25,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,30 +35,21 @@ public final class HttpServer implements AutoCloseable {
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(16 * 1024, 48 * 1024);
 
-  /** Reading, parsing and sending take about four times as long as rendering. */
-  private static final int IO_THREADS_PER_RENDER_THREAD = 3;
-
   /** Time for a connection that was accepted at the last moment to send its request. */
   private static final Duration FIRST_BYTES = Duration.ofMillis(100);
 
   private static final Duration LOOK_AGAIN = Duration.ofMillis(20);
 
   private final EventLoopGroup ioThreads;
-  private final List<RenderThread> renderThreads;
   private final Channel listener;
   private final Clients clients;
 
   /** The open connections, and when they must go. */
   private record Clients(Map<Channel, ClientConnection> open, Departure departure) {}
 
-  private HttpServer(
-      EventLoopGroup ioThreads,
-      List<RenderThread> renderThreads,
-      Channel listener,
-      Clients clients) {
+  private HttpServer(EventLoopGroup ioThreads, Channel listener, Clients clients) {
     this.clients = clients;
     this.ioThreads = ioThreads;
-    this.renderThreads = renderThreads;
     this.listener = listener;
   }
 
@@ -122,24 +112,15 @@ public final class HttpServer implements AutoCloseable {
     Https https = security == null ? null : Https.read(security);
     Supplier<Credentials> credentials = https != null && needsLogin ? https.users() : null;
     var ioThreads = new IoThreads(limits.ioThreads());
-    List<RenderThread> renderThreads =
-        IntStream.range(0, Math.ceilDiv(limits.ioThreads(), IO_THREADS_PER_RENDER_THREAD))
-            .mapToObj(i -> new RenderThread("render-" + i))
-            .toList();
-    IntFunction<HttpExchange.Threads> threadsAt =
-        place ->
-            new HttpExchange.Threads(
-                ioThreads.at(place),
-                renderThreads.get(place / IO_THREADS_PER_RENDER_THREAD),
-                workers);
     List<HttpExchange.Threads> teams =
-        IntStream.range(0, limits.ioThreads()).mapToObj(threadsAt).toList();
+        IntStream.range(0, limits.ioThreads())
+            .mapToObj(place -> new HttpExchange.Threads(ioThreads.at(place), workers))
+            .toList();
     var clients = new Clients(new ConcurrentHashMap<>(), departure);
     Channel listener =
         bind(
             address,
             ioThreads,
-            renderThreads,
             pipeline(
                 https == null ? null : https.tls(),
                 new Semaphore(limits.connections()),
@@ -159,7 +140,7 @@ public final class HttpServer implements AutoCloseable {
       https.watch();
       listener.closeFuture().addListener(_ -> https.close());
     }
-    return new HttpServer(ioThreads, renderThreads, listener, clients);
+    return new HttpServer(ioThreads, listener, clients);
   }
 
   private static ChannelInitializer<Channel> pipeline(
@@ -189,10 +170,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private static Channel bind(
-      InetSocketAddress address,
-      IoThreads ioThreads,
-      List<RenderThread> renderThreads,
-      ChannelInitializer<Channel> pipeline)
+      InetSocketAddress address, IoThreads ioThreads, ChannelInitializer<Channel> pipeline)
       throws IOException {
     // A thread accepts about one connection in each pass, and a busy one makes few passes.
     EventLoopGroup acceptor = Sockets.threads("http-accept", 1);
@@ -210,7 +188,6 @@ public final class HttpServer implements AutoCloseable {
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      renderThreads.forEach(RenderThread::close);
       ioThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       throw new IOException(
           "Cannot listen on "
@@ -270,8 +247,6 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     listener.close().awaitUninterruptibly();
-    // In this order, because the render threads hand their work to the I/O threads.
-    renderThreads.forEach(RenderThread::close);
     ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

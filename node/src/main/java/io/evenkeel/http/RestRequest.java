@@ -19,7 +19,7 @@ import java.util.concurrent.Executor;
  * @param arrived when it reached this machine, on the node's clock
  * @param memory what it holds of the budget until the response is sent. A refusal must end it
  * @param permit ends when the client hangs up, or may have done so unseen
- * @param home where to go on after waiting, which is never a network thread
+ * @param home where to go on after waiting: a worker if the route blocks, and otherwise in place
  * @param workers for work that may take long
  */
 public record RestRequest(

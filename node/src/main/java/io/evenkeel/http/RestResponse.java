@@ -11,8 +11,8 @@ public sealed interface RestResponse {
   /**
    * JSON, to which {@code pretty} and {@code filter_path} apply.
    *
-   * @param quick whether writing it takes well under a millisecond. Such responses are rendered on
-   *     threads of their own, where no long one can hold them up
+   * @param quick whether writing it takes well under a millisecond. Such a response is rendered by
+   *     the thread that completes it, whose caches have its parts
    */
   record OfJson(int status, JsonBody body, boolean quick) implements RestResponse {}
 

@@ -9,9 +9,8 @@
  *
  * <p>A connection and its exchanges are confined to one I/O thread. Handlers start there too and
  * must not block, unless the body is large or compressed or the route is a blocking one: then they
- * run on a <b>worker</b>, which is a virtual thread. They may complete on any thread. An I/O thread
- * renders nothing but refusals: small responses go to a <b>render thread</b>, and others to a
- * worker.
+ * run on a <b>worker</b>, which is a virtual thread. They may complete on any thread, which renders
+ * a small response itself and leaves any other to a worker.
  */
 @NullMarked
 package io.evenkeel.http;

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** {@code _search}, {@code _count} and {@code _msearch}. */
@@ -201,8 +202,10 @@ public final class SearchEndpoints {
         lookedUp.isEmpty()
             ? given
             : parser -> given.apply(parser.under(parser.circumstances().withLookedUp(lookedUp)));
-    Runnable pause =
-        Thread.currentThread().isVirtual() ? SearchEndpoints::giveWay : SlowToParse::raise;
+    boolean onWorker = Thread.currentThread().isVirtual();
+    Runnable pause = onWorker ? SearchEndpoints::giveWay : SlowToParse::raise;
+    // It may be parsed again where it goes on.
+    Executor home = onWorker ? request.workers() : request.home();
     return Futures.attempt(
             () ->
                 searcher
@@ -210,7 +213,7 @@ public final class SearchEndpoints {
                     .search(
                         entry.params(),
                         parser -> entry.parsed(parse.apply(parser.beforeEachAutomaton(pause))),
-                        request.home()))
+                        home))
         .exceptionallyCompose(
             failure -> {
               if (Futures.cause(failure) instanceof TermsLookup.Needed needed
