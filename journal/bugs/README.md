@@ -311,6 +311,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A scoped user could block another's ids, and learn of hidden fields and listings](scope-gaps-in-ids-and-sources.md) | Fixed |
 | [A scoped user could read hidden fields' names, and take its alias's name](scope-gaps-in-mappings-and-aliases.md) | Fixed |
+| [A scoped user's script could be made to read a hidden field on its leader](scoped-rerun-trusts-hashes.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
 | [A script took a listing at version 0 for a new one](script-took-version-zero-for-no-listing.md) | Fixed |
 | [A scroll that began after a power cut lacked listings](scroll-after-a-power-cut-lacks-listings.md) | Fixed |

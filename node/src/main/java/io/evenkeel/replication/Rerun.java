@@ -11,6 +11,7 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,11 @@ public record Rerun(
     var fewer = new TreeMap<>(wordless);
     fewer.keySet().removeIf(paths.negate());
     return new Rerun(script, params, index, nowMillis, fewer);
+  }
+
+  /** Whether a run has touched only fields in which it may differ. Null stands for all. */
+  public boolean covers(@Nullable Set<String> touched) {
+    return touched != null && wordless.keySet().containsAll(touched);
   }
 
   private static void findWordless(
@@ -123,7 +129,9 @@ public record Rerun(
       Fields declared = op.fields();
       if (!edit.op().equals("index")
           || declared == null
-          || !declared.includes(Fields.touched(edit.touched(), declared.family()))) {
+          || !declared.includes(Fields.touched(edit.touched(), declared.family()))
+          // Only a scoped user's write has a basis. It could choose a name for its hash.
+          || (op.basis() != null && !rerun.covers(edit.touched()))) {
         return op;
       }
       byte[] after = StrictJson.bytes(edit.source());

@@ -62,7 +62,7 @@ record FencedWrite(Fence fence, String id, @Nullable Listing stored) {
    */
   @Nullable Rerun confined(Rerun rerun, @Nullable Set<String> touched) {
     Rerun confined = rerun.confinedTo(fence::ignores);
-    return touched != null && confined.wordless().keySet().containsAll(touched) ? confined : null;
+    return confined.covers(touched) ? confined : null;
   }
 
   /** The source to store for the one that the user gave: with the stored hidden fields. */
