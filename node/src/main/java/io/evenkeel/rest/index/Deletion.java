@@ -29,17 +29,17 @@ import org.jspecify.annotations.Nullable;
  * what it has logged until then.
  */
 final class Deletion implements AutoCloseable {
+  /** The seal of a deletion that a write has passed stays, so that none passes its next try. */
+  private static final Duration NEXT_TRY = Duration.ofSeconds(2);
+
   /**
    * Lets a deletion take the writes of its first half second, so that it seldom needs a second try
    * under a feed. It is off because one of those may be from the deleting client, if that has given
    * up behind a proxy. Turn it on, on the routers, if programs delete indexes under a feed and do
    * not retry a 503. See journal/deleting-an-index.md.
    */
-  private static final Duration GRACE =
+  private final Duration grace =
       Duration.ofMillis(Boolean.getBoolean("evenkeel.deleteUnderFeeds") ? 500 : 0);
-
-  /** The seal of a deletion that a write has passed stays, so that none passes its next try. */
-  private static final Duration NEXT_TRY = Duration.ofSeconds(2);
 
   private final Coordination coordination;
   private final DocumentClient documents;
@@ -114,7 +114,7 @@ final class Deletion implements AutoCloseable {
   /** A silent group may be cut off with another router, and acknowledging writes. */
   private void requireNoLaterWrite(Seal standing, Permit permit) {
     long waited = Platform.nanoTime() - request.nanos() + request.heldNanos();
-    WriteOp.Arrival since = arrival(waited <= GRACE.toNanos() ? GRACE.toNanos() : 0);
+    WriteOp.Arrival since = arrival(waited <= grace.toNanos() ? grace.toNanos() : 0);
     var answer = new CompletableFuture<Answer>();
     Permit awaited = permit.and(() -> answer.isDone() ? Permit.State.ENDED : Permit.State.HOLDS);
     var _ =

@@ -99,7 +99,7 @@ final class DeletionRun extends SeededRun {
       switch (random.nextInt(3)) {
         case 0 -> world.after(cluster.upTo(Duration.ofMillis(pick(20, 2_000))), connection::hangUp);
         // A proxy hides this close, and its next write must not count as simultaneous.
-        case 1 -> world.after(cluster.upTo(Duration.ofSeconds(1)).plusMillis(20), this::goOn);
+        case 1 -> world.after(cluster.upTo(Duration.ofMillis(1_530)).plusMillis(20), this::goOn);
         default -> {}
       }
     }
