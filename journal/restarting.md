@@ -196,6 +196,21 @@ The run with no clients lost some time to a first form of [readmission](readmiss
 
 So a server needs some 40 s of one core before it is warm, and **the goals of 15 s and 45 s are missed under load with a core for each server**. Half of that is the compiler, which no setting tried so far has cut further.
 
+### Refusing searches while the index opens
+
+Under load the comparison had 80% of a server's core until searches came, and under a quarter afterwards, so it lasted 45 s. We had servers refuse all frames until it was over, if the whole cluster had restarted and clients wanted over 100 searches a second.
+Three servers that each held 800,000 listings shared five cores with the router and `bench`, at 2,000 searches a second. Each column is one run.
+
+| Seconds from `up` | As it is | Refusing |
+|---|--:|--:|
+| Complete answers | 30 | 38 |
+| Writes have caught up | 47 | 29 |
+| Part of searches shed, 44 s in | 59% | 52% |
+| Green | 61 | 53 |
+
+**It was not kept.** The comparison still had under half of the core, since the compiler and the writes took what the searches left. The searches' own compiling then began from nothing, with 7 s of no answers.
+The work is the same in any order, so only less of it will help: a start that need not read every listing, and compiled code that outlasts a restart.
+
 ## Joining all groups together
 
 A restarted server joined each group as soon as its index had compared it. For the next 10 to 20 s its indexer was busy with the others, so its neighbours' covers and commits waited for it to show edits, and its own share of the CPU went on cold searches.
@@ -214,11 +229,24 @@ The cluster above was rolled by `bench --event roll` at 2,000 searches a second,
 In the last run the router was of the build before, and the first server was green too soon. **So the roll is still over 100 ms for a few seconds after each stop, and one run each shows no more than that no write took 500 ms.**
 The gain is clearer for `--event kill`, whose worst second while the server rejoined fell from 178 to 71 ms, and its slowest write from 322 to 199.
 
+## The other events
+
+These ran on the same five cores, with `bench` among them. Each row is one run, with no failed request, no 429 and no wrong answer.
+
+| Event | Listings a server | Searches a second | The worst second's p99, ms | Seconds over 100 ms | Slowest write, ms |
+|---|--:|--:|--:|--:|--:|
+| Kill | 200,000 | 2,000 | 100 | 0 of 62 | 199 |
+| Freeze | 200,000 | 2,000 | 219 | 2 of 35 | 2,603 |
+| Lose | 200,000 | 3,000 | 598 | 17 of 190 | 853 |
+| Drain | 10,000 | 3,000 | 172 | 5 of 40 | 407 |
+
+After the loss one server had to take all twelve groups, for the sake of zones, and green came 262 s after the kill. The peak of this cluster was not measured, so the rates are not known to be 70% of it.
+
 ## The steps of a start
 
 | Step | What happens |
 |---|---|
-| The search index opens | It goes on from [a checkpoint](restarting.md), after a crash too. A group whose log no longer reaches that far, as after a power loss or a crash in a bulk load, is compared with the record store, at 9 µs a listing. |
+| The search index opens | Its files are read and checked, and each group is [compared with the record store](index-agreement.md). |
 | A server warms up | With 20,000 listings or more, it runs made-up searches for up to 5 s while its neighbours cover for it. If none can, it answers at once. |
 | A router warms up | Once an index has that many on each server, it sends 30,000 made-up searches through the cluster, for up to 20 s, unless clients come first. After a start it answers meanwhile, and is yellow. Its metrics call them `rehearsal`. |
 | Java goes on compiling | For a minute or more. After 25,000 searches, a server's compiler gives way to its other threads. Writes are not rehearsed, so the first take up to a quarter of a second on idle servers. Until a router's cache of hits has filled, servers also read most hits from their stores. |
