@@ -17,6 +17,9 @@ Figures are resident MiB, as ranges over three servers. The cluster and `bench` 
 
 Paging in costs a load 15 to 22 µs a listing. What is left of the default's peak is the heap, which is trimmed only some seconds after the bases have come in.
 
+It also costs the first searches. At 300 a second straight after a load of 480,000, in one run each, the slowest took 3.0 s against 1.8 before, and 510 got a 429 against 374.
+Searches were quick again in the fifth second against the fourth. A server was killed at 10 s, which gave a p99 of 161 ms in the worst second against 303, and no partial or wrong answer.
+
 With cold standby and 333,000 listings each, servers took 2,750 to 2,780, and 3,040 to 3,130 at the peak. That is 8.7 KB a listing, and 6.5 KB for each further one.
 So servers of 800,000 should take 7.4 KB against the goal of 8, and 9.9 with the defaults. Neither was run.
 
