@@ -126,7 +126,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [All threads on the oldest frame](oldest-frame-first.md)
 - [Keeping what a query comes to in a base](known-matches.md)
 - [Servers keep the hits that they have read](hits-kept-by-servers.md)
-- [Reading only a search's query](reading-only-the-query.md)
+- [Reading only a search's query](reading-only-the-query.md), and [reading it from bytes](router-cpu-from-bytes.md), with what a router and a relay cost
 - [Scripts](scripts.md)
 - [The later features, on real adverts](features-on-real-adverts.md)
 - [Points in time, slices, lookups and fuzzy completions](points-in-time-and-lookups.md)

@@ -68,7 +68,7 @@
 - Late servers, relays and fetches are hedged by one policy: early while servers have spare CPU, and within about 2% when they have none. Work follows each server's speed from frame to frame.
 - All of a server's search threads work on its oldest frame, and it has as many as cores.
 - A cover asks fewer neighbours. Large clusters can choose [trios](../docs/coordinator.md#trios), which make it cheaper still.
-- A router parses only the `query` of a search whose other parts it has just seen.
+- A router parses only the `query` of a search whose other parts it has just seen. It reads common queries straight from their bytes, and no longer pauses long while its cache of hits fills.
 - Servers reuse what a dear query matched in a base. Answers are the same.
 - Leaders find the listings to move for a hot word in the index's postings.
 - In a cluster of up to about 12 servers, a first load and mass deletes wait less for balance.

@@ -144,7 +144,7 @@ So the floor of this design is near 50 there, and no method in Java is over 3%.
 ## Threads
 
 A small page is rendered on a render thread, and anything else on a [virtual thread that takes turns](request-costs.md). So no
-highlighted page holds up a socket or a cheap search. The change of thread costs about 3 µs, since answers arrive a frame at a time.
+highlighted page holds up a socket or a cheap search. The change of thread costs about 3 µs, since answers arrive a frame at a time. The render thread was [later removed](router-cpu-from-bytes.md).
 
 ## What remains
 
