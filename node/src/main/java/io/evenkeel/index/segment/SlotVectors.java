@@ -196,11 +196,11 @@ final class SlotVectors {
    * The same with a bitmap at an address. For words of {@code in} that are 0, it reads the bitmap's
    * start again, which costs neither a cache miss nor a branch.
    */
-  static long andMapped(Slots in, long bitmap, long flip, long runs, Slots out) {
+  static long andMapped(Slots in, long bitmap, long flip, Slots out) {
     long[] from = in.words;
     long[] words = out.words;
     long used = 0;
-    for (long left = runs; left != 0; left &= left - 1) {
+    for (long left = in.runs; left != 0; left &= left - 1) {
       int run = Slots.lowest(left);
       long wanted = in.summaries[run];
       long summary = 0;
@@ -226,11 +226,11 @@ final class SlotVectors {
   }
 
   /** The same with two bitmaps. Memory brings two streams of lines almost as quickly as one. */
-  static long andBoth(Slots in, long first, long second, long runs, Slots out) {
+  static long andBoth(Slots in, long first, long second, Slots out) {
     long[] from = in.words;
     long[] words = out.words;
     long used = 0;
-    for (long left = runs; left != 0; left &= left - 1) {
+    for (long left = in.runs; left != 0; left &= left - 1) {
       int run = Slots.lowest(left);
       long wanted = in.summaries[run];
       long summary = 0;

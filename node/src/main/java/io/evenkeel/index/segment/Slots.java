@@ -8,9 +8,9 @@ import java.util.Arrays;
  * other runs hold rubbish, so a set is emptied at a stroke, and an operation takes time only for
  * the runs that are in use.
  *
- * <p>A run is worked on whole, by {@link SlotVectors}, unless it is {@linkplain SparseRuns sparse}.
- * The loops here and over sets elsewhere have no branch that depends on what they read. So the
- * processor runs ahead, and waits for many cache misses at once.
+ * <p>A run is worked on whole, by {@link SlotVectors}. The loops here and over sets elsewhere have
+ * no branch that depends on what they read. So the processor runs ahead, and waits for many cache
+ * misses at once.
  */
 public final class Slots {
   public static final int WORDS = 64;
@@ -131,9 +131,7 @@ public final class Slots {
   }
 
   public int count() {
-    long sparse = SparseRuns.of(this, runs);
-    return SparseRuns.count(this, sparse)
-        + (sparse == runs ? 0 : SlotVectors.count(words, runs & ~sparse));
+    return runs == 0 ? 0 : SlotVectors.count(words, runs);
   }
 
   /** Whether a run that is in use has fewer slots than that. */
@@ -178,24 +176,7 @@ public final class Slots {
 
   /** Sets it to the slots of {@code a} that are in some runs of a bitmap. */
   public void setAnd(Slots a, long[] bitmap, long itsRuns) {
-    runs = and(a, bitmap, 0, a.runs & itsRuns);
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
-  private long and(Slots a, long[] bitmap, long flip, long wanted) {
-    // Zeroing would wipe a bitmap that is this set's own.
-    long sparse = bitmap == words ? 0 : sparseRunsFrom(a, wanted);
-    return SparseRuns.and(a, bitmap, flip, sparse, this)
-        | (sparse == wanted ? 0 : SlotVectors.and(a.words, bitmap, flip, wanted & ~sparse, this));
-  }
-
-  /** Those of another set's runs that are sparse. Here, the words that they do not use become 0. */
-  private long sparseRunsFrom(Slots other, long wanted) {
-    long sparse = SparseRuns.of(other, wanted);
-    if (sparse != 0 && other != this) {
-      SlotVectors.zero(words, sparse);
-    }
-    return sparse;
+    runs = SlotVectors.and(a.words, bitmap, 0, a.runs & itsRuns, this);
   }
 
   /**
@@ -203,20 +184,12 @@ public final class Slots {
    * of -1, to those that are not.
    */
   public void setAnd(Slots a, long bitmap, long flip) {
-    long sparse = sparseRunsFrom(a, a.runs);
-    long dense = a.runs & ~sparse;
-    runs =
-        SparseRuns.andMapped(a, bitmap, flip, sparse, this)
-            | (dense == 0 ? 0 : SlotVectors.andMapped(a, bitmap, flip, dense, this));
+    runs = SlotVectors.andMapped(a, bitmap, flip, this);
   }
 
   /** Sets it to the slots of {@code a} that are in the bitmaps at both addresses. */
   public void setAndBoth(Slots a, long first, long second) {
-    long sparse = sparseRunsFrom(a, a.runs);
-    long dense = a.runs & ~sparse;
-    runs =
-        SparseRuns.andMapped(this, second, 0, SparseRuns.andMapped(a, first, 0, sparse, this), this)
-            | (dense == 0 ? 0 : SlotVectors.andBoth(a, first, second, dense, this));
+    runs = SlotVectors.andBoth(a, first, second, this);
   }
 
   public void or(Slots other) {
@@ -237,7 +210,7 @@ public final class Slots {
   public void setAndNot(Slots a, Slots b) {
     long apart = a.runs & ~b.runs;
     copyRuns(a, apart);
-    runs = apart | and(a, b.words, -1, a.runs & b.runs);
+    runs = apart | SlotVectors.and(a.words, b.words, -1, a.runs & b.runs, this);
   }
 
   /** Removes some slots, moves those that it had to the front of their array, and counts them. */
