@@ -125,6 +125,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Trios](trios.md)
 - [All threads on the oldest frame](oldest-frame-first.md)
 - [Keeping what a query comes to in a base](known-matches.md)
+- [Several bases, and what is left in the kernel](several-bases.md)
 - [Servers keep the hits that they have read](hits-kept-by-servers.md)
 - [Reading only a search's query](reading-only-the-query.md), and [reading it from bytes](router-cpu-from-bytes.md), with what a router and a relay cost
 - [Scripts](scripts.md)
