@@ -73,3 +73,23 @@ Edits that do not fit in the part, and that a later one of the same convoy repla
 The same rule turns a 429 into a 200 when a new leader refuses a late edit, and stores a later one of the same convoy. With no such edit, the 429 stays.
 
 Three servers, three routers and `bench` shared four cores of a machine at a load average of 60, and the machines were restarted in turn meanwhile. Write p99 was 27 s before, and 1.4 s with the first of those two changes, in one run each.
+
+## Short of cores
+
+Three servers with 20,000 listings in all, three routers and the client shared three cores of a machine at a load average of 50 to 170. Each row is one run at 1,000 edits a second.
+The *lean* client is a script that sends prepared requests, 100 every 100 ms. `bench` itself takes 0.5 to 0.8 of a core at this rate.
+
+| Client | Other writes a second | Event | Write p99 |
+|---|--:|---|--:|
+| Lean | 0 | None | 131 ms |
+| Lean | 100 | None, on two cores | 464 ms |
+| Lean | 60 | One machine restarts on the third core | 357 ms |
+| Lean | 60 | Two restart in turn, and share that core | 628 ms |
+| Lean | 100 | One restarts on the third core, while the others are still cold from a roll | 10.7 s, and 1,766 got a 503 |
+| Lean | 100 | `--event roll`, with all cores shared | 4.4 s |
+| `bench` | 100 | None | 6.1 s; 2.8 s |
+| `bench` | 100 | `--event roll` | 20 s, and 1,659 got no reply and were sent again |
+
+So **the target of 500 ms holds only while cores are spare, and is missed in a roll.** In `bench`'s runs without an event, no router logged a write of over 0.6 s, so the queue was in the client or ahead of the routers' sending.
+In the rolls, the slowest commits waited for some server's index, in every group alike. We suspected that the indexer waited for a thread of low priority, but in 118 thread dumps of two milder runs it was asleep or briefly at work.
+Nothing was changed. A roll on separate machines has not been measured.

@@ -276,3 +276,53 @@ A server's statement followed its last by 20 ms and as much again for each 1,000
 
 Those gaps now [scale with the cluster](pacing-a-first-load.md#quicker-beats-in-a-small-cluster), and the router matches the stored listings on all its idle cores. Warm runs then took 0.5 to 0.9 s, and 0.8 to 1.0 s for employers of 800 to 1,000. OpenSearch takes 0.18 s.
 What is left is about 700 µs of the servers' CPU and 200 of the router's for each listing, which is analysed up to three times: to match it, to count it and for the statistics.
+
+## Keeping a bulk's entries together
+
+Three servers of 200,000 listings each took 20 writes a second. They shared three cores with a router and `bench`, on a machine with a load average of 60 to 190.
+That load moves every figure: the `vitals` thread, which did not change, took from 0.20% to 0.40% of a core. So we give it as a yardstick, and count wake-ups.
+
+`bench` sends a bulk every 100 ms, which gives each server about six entries within a few milliseconds. Yet a server synced about three times for each bulk, and woke 78 times.
+Each hand-over woke the next thread for the first entry alone. The profile was flat, since every step starts with cold caches.
+
+One running cluster was switched between these, in two rounds of 12 s each. CPU is that of the store, network, loop and indexer.
+
+| | % of a core | Yardstick | The server's wake-ups a second |
+|---|--:|--:|--:|
+| Before | 11.1; 11.0 | 0.40; 0.35 | 929; 888 |
+| A `Burst` wakes other threads only at its end, and a loop's guest runs other threads' brief tasks | 11.0; 10.4 | 0.40; 0.36 | 748; 739 |
+| **That, and a sync waits 3 ms for company** | 9.1; 8.1 | 0.37; 0.33 | 614; 656 |
+| That, and applying waits 1 ms | 8.4; 6.5 | 0.36; 0.28 | 632; 608 |
+| A sync waits 6 ms | 9.7; 8.0 | 0.35; 0.34 | 614; 672 |
+
+Against the yardstick, bursts save about 5% of those threads and both changes 17%. The wait before applying saves 4% more, but a write meets it twice, and it was not kept.
+The sync waits only after a lull of 20 ms, so a client that sends each write as soon as the last is answered does not wait.
+
+| Other change | By itself |
+|---|---|
+| A base that a full delta left is not folded again until the large one is | From the policy, about six folds of 11,000 to 16,000 listings for each standby shelf in 20 minutes: 0.5% of a core (estimated) |
+| Only the root looks for redefinitions, when the indexes change | 0.06% and four wake-ups a second fell to 0.01% or less |
+| An ample disk's level is read once a second. Each write still checks its room. | It was about 1% of an idle server's samples. |
+| The root selects the rarest tracked word, and does not sort all | The bank's thread fell from 0.21% to 0.20%, in a run with a higher yardstick. |
+
+| % of a core (wake-ups a second) | Before, 8 minutes | After, 20 minutes | Independent single writes, after, 30 s | Idle, after, 60 s |
+|---|--:|--:|--:|--:|
+| Yardstick | 0.20 to 0.30 | 0.28 | | |
+| Store | 3.3 (277) | 2.7 (151) | 7.5 (530) | |
+| Network | 2.0 (232) | 2.0 (172) | 4.4 (347) | 0.2 (14) |
+| Indexer | 1.2 (47) | 1.1 (26) | 2.3 (65) | |
+| Loop | 0.8 (55) | 0.6 (25) | 0.6 (25) | 0.5 (18) |
+| **All** | **12.5 (773)** | **12.7 (510)** | **19.9 (1,088)** | **1.9 (90)** |
+
+**The targets of 10% and 1.5% are missed.** The two runs came at different times, and the later began just after a restart and had more large folds, so their totals show no gain. Its minutes took from 9.7% to 20.7%.
+Writes that come one by one, at random times, have nothing to share, and are much dearer. In a large cluster a bulk gives each server about one entry, so that column is the one to expect there.
+
+The floor for bulks is about 28 wake-ups a bulk: seven for its two syncs, three for applying, fourteen for messages and four for the rest. At the 150 to 200 µs that a cold step takes here, that is 4 to 6%. Folds add 2%, and idling 1.9%.
+
+| Not kept | Why |
+|---|---|
+| Backups of a fortieth of the shelf, not of 1,024 listings | All backups take 0.3% of a core, at about 66 µs a listing, and larger ones would still take 45. A restart would index thousands more. |
+| `SYNCED` written with direct I/O | In a test it took 190 to 220 µs in place of 240, of a sync's 540 to 610. |
+| A write-ahead log that is written out in advance | On ext4 with no journal it saved nothing: 300 to 390 µs either way. |
+| One sync for the log and `SYNCED` | A power cut could then leave the mark ahead of a sound log, which reads as damage. |
+| Leaving a served base uncompressed | zstd is a fifth of a large fold, and new pages a sixth. It would save about 0.15% of a core, for 200 MB. |
