@@ -43,4 +43,10 @@ At first it also waited after a restart of every node. All servers were then cou
 ## What is left
 
 Nodes of feature level 16 do not know the message. So during the upgrade from `7b49efde` a server joins as before, and `bin/try-upgrade` from that release can still exit with 3.
+It did in a later run, with 9 of 233 healthy looks above 1.3x.
 No later release can change that for the first server to restart, since all its leaders are old.
+
+One of those looks, at 1.309x, came just after the last restart, which was at level 17. The logs were not kept. The count had accepted words up to 1.3x, which is above their caps, so a falling mean could take one past it.
+It now asks for 1.29x. That fits, but is no proof: on a starved machine the leaders' trust of 1 s could also have lapsed.
+
+Before that change, `bin/try-upgrade` from this build to itself, which is all at level 17, exited with 0. Its nine readmissions took 1.8 to 8.2 s. The worst word reached 2.30x while a server was away, and 1.28x in 242 healthy looks.

@@ -69,10 +69,13 @@ public final class UncheckedWords {
         .thenApply(root -> Optional.ofNullable(root.answer()).orElseThrow());
   }
 
-  /** Has the root count the words on all servers, and tells whether they are level. */
+  /**
+   * Has the root count the words on all servers, and tells whether they are within their caps. A
+   * word between its cap and the promise could still pass that as its mean falls.
+   */
   static CompletableFuture<Boolean> areLevel(SharedWork shared, MapSource maps) {
     return askTheRoot(shared, maps.current())
-        .thenApply(report -> problemIn(report, maps.current()).isEmpty());
+        .thenApply(report -> problemIn(report, maps.current(), Caps.LIMIT).isEmpty());
   }
 
   /** Makes this server count for routers. */
@@ -158,14 +161,14 @@ public final class UncheckedWords {
   }
 
   private Optional<String> judge(ClusterMap map, Balance report) {
-    Optional<String> problem = problemIn(report, map);
+    Optional<String> problem = problemIn(report, map, Caps.PROMISE);
     if (problem.isEmpty()) {
       foundLevel(map);
     }
     return problem;
   }
 
-  private static Optional<String> problemIn(Balance report, ClusterMap map) {
+  private static Optional<String> problemIn(Balance report, ClusterMap map, double limit) {
     if (map.servers().stream()
         .filter(ServerInfo::live)
         .anyMatch(server -> report.missing().contains(server.name()))) {
@@ -175,7 +178,7 @@ public final class UncheckedWords {
     List<String> over =
         report.words().stream()
             .filter(word -> indexes.contains(word.index()))
-            .filter(word -> word.ratio() > Caps.PROMISE && !word.nearItsBest())
+            .filter(word -> word.ratio() > limit && !word.nearItsBest())
             .map(word -> "%s in [%s]".formatted(word.word(), word.index()))
             .toList();
     if (over.isEmpty()) {
