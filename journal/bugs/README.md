@@ -634,6 +634,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [With six neighbours, a sudden load evicted live servers](six-neighbours-see-too-little.md) | Fixed |
 | [A slow clock gives a name to the newer of two indexes](slow-clock-gives-the-name-to-the-new-index.md) | Fixed |
 | [An overload of slow searches gave 503s and partial answers](slow-searches-overload-gives-503s.md) | Fixed |
+| [A slow server was counted twice, and then set the credit](slow-server-counted-twice.md) | Fixed |
 | [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |
 | [Slow servers are covered more than they need be](slow-servers-are-covered-too-much.md) | Fixed |
 | [A facet of 140 buckets was refused for having over 65,535](small-facet-refused.md) | Fixed |

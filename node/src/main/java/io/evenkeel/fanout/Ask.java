@@ -59,7 +59,7 @@ final class Ask {
     this.shares = shares;
     peers = gather.peers;
     this.address = address;
-    exchange = new Exchange(gather, address);
+    exchange = new Exchange(gather, address, server);
   }
 
   void send() {

@@ -29,6 +29,7 @@ final class Exchange {
   private final Gather gather;
   private final Peers peers;
   private final Peers.Link link;
+  private final int firstServer;
   private final long number;
   private final long sentAtNanos;
 
@@ -40,9 +41,11 @@ final class Exchange {
   private @Nullable Reply reply;
   private boolean ended;
 
-  Exchange(Gather gather, Address to) {
+  /** It is for {@code firstServer}, or for the range that begins with it. */
+  Exchange(Gather gather, Address to, int firstServer) {
     this.gather = gather;
     this.to = to;
+    this.firstServer = firstServer;
     peers = gather.peers;
     link = peers.link(to);
     number = peers.newNumber();
@@ -122,7 +125,8 @@ final class Exchange {
       peers.times.took(Stage.TRAVEL, travelNanos);
       boolean delayed = travelNanos > peers.timing.hedging().eager().nanos(peers.travelNanos, 1);
       link.delayedInARow = delayed ? link.delayedInARow + 1 : 0;
-      peers.heard(link, regular ? got.load() : Load.UNKNOWN);
+      link.heardAtNanos = peers.loop.nowNanos();
+      peers.heard(firstServer, regular ? got.load() : Load.UNKNOWN);
     } else if (failure != null
         && Futures.cause(failure) instanceof CallException call
         && call.kind() == CallException.Kind.UNREACHABLE) {

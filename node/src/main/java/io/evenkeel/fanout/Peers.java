@@ -35,13 +35,12 @@ final class Peers {
     /** How many of its last replies all travelled for far longer than the median one. */
     int delayedInARow;
 
-    private Load load = Load.UNKNOWN;
-    private long loadAtNanos;
-
     private Link(long nowNanos) {
       heardAtNanos = nowNanos - FORGOTTEN_NANOS / 2;
     }
   }
+
+  private record Report(Load load, long atNanos) {}
 
   final FanOutTiming timing = FanOutTiming.CONFIGURED;
   final Loop loop;
@@ -78,6 +77,13 @@ final class Peers {
   final FanOutTimes times = new FanOutTimes();
 
   private final Map<Address, Link> links = new LinkedHashMap<>();
+
+  /**
+   * By the first server that each tells of. A range has one, whoever answers for it, or a spare
+   * would have its slow servers counted twice.
+   */
+  private final Map<Integer, Report> reports = new LinkedHashMap<>();
+
   private final Map<Integer, Peer> byServer = new ConcurrentHashMap<>();
   private final long loadLastsNanos;
   private final Lane lane;
@@ -117,12 +123,11 @@ final class Peers {
     return links.computeIfAbsent(address, _ -> new Link(loop.nowNanos()));
   }
 
-  void heard(Link link, Load load) {
+  /** Notes the load of that server, or of the range that begins with it. */
+  void heard(int server, Load load) {
     loop.requireInLoop();
-    link.heardAtNanos = loop.nowNanos();
     if (load.isKnown()) {
-      link.load = load;
-      link.loadAtNanos = link.heardAtNanos;
+      reports.put(server, new Report(load, loop.nowNanos()));
       hasNewLoads = true;
     }
   }
@@ -135,12 +140,9 @@ final class Peers {
     if (hasNewLoads) {
       hasNewLoads = false;
       links.values().removeIf(link -> now - link.heardAtNanos > FORGOTTEN_NANOS);
-      List<Load> loads = new ArrayList<>(links.size());
-      for (Link link : links.values()) {
-        if (link.load.isKnown() && now - link.loadAtNanos < loadLastsNanos) {
-          loads.add(link.load);
-        }
-      }
+      reports.values().removeIf(report -> now - report.atNanos >= loadLastsNanos);
+      List<Load> loads = new ArrayList<>(reports.size());
+      reports.values().forEach(report -> loads.add(report.load));
       int mostOthers = Math.max(0, mostRouters - credit.demand(now).routers());
       credit.heard(Load.ofBottleneck(loads, fromRelays).among(mostOthers));
       medianCapacity =

@@ -65,7 +65,7 @@ final class RangeAsk {
               ? 0
               : peers.detector.isHealthy(onDuty) ? TRIAL_COST : COST);
     }
-    var exchange = new Exchange(gather, relay);
+    var exchange = new Exchange(gather, relay, range.first());
     tried.add(exchange);
     exchange.send(
         first ? gather.frame : gather.frame.asRepeat(gather.frame.searches()),
@@ -85,7 +85,7 @@ final class RangeAsk {
         .findFirst()
         .ifPresent(
             spare -> {
-              var exchange = new Exchange(gather, spare);
+              var exchange = new Exchange(gather, spare, range.first());
               exchange.send(
                   gather.frame.asRepeat(0),
                   false,

@@ -59,6 +59,26 @@ class ForecastTest {
         .allMatch(each -> each.join().partial().total() == rig.shares());
   }
 
+  @Test
+  void aSlowServerCostsNoCreditWhileASpareTakesOverItsRange() {
+    var rig = new FanOutRig(1, 12, RELAYED);
+    IntStream.range(0, 12).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(2)));
+    rig.queueFrames(0, Duration.ofMillis(6));
+    double least = Double.MAX_VALUE;
+
+    for (int search = 0; search < 1500; search++) {
+      if (search == 1000) {
+        rig.relayOf(0).pause();
+      }
+      rig.cheap.credit().offered(rig.router.nowNanos(), 1);
+      var _ = rig.begin(search % 5);
+      rig.world.runFor(Duration.ofMillis(2));
+      least = search < 900 ? least : Math.min(least, rig.cheap.credit().load().capacity());
+    }
+
+    assertThat(least).as("it has 833, and the others 2,500").isGreaterThan(2000);
+  }
+
   @Nested
   @WithTrios
   class InTrios {
