@@ -147,6 +147,7 @@ These twenty decisions explain today's design. The sections below list every pag
 ## Measuring
 
 - [The benchmark's corpus and method](benchmark-method.md)
+- [Earlier timings](earlier-timings.md)
 - [What the benchmark is made of](bench-corpus.md)
 - [Repeats, slow machines and events in `bench`](uneven-bench.md)
 - [Measurements at the first release](performance-0.1.md)

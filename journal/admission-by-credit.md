@@ -15,7 +15,7 @@ The figure is good answers for each second of the search threads' CPU, over the 
 
 Later `ed300521` and `08dcf6fd` took turns, three times each, on ten cores of their own. The figure was 0.10, 0.07 and 0.09 before, and 0.98, 0.98 and 0.99 after.
 Good answers a second rose from 65, 58 and 63 to 267, 311 and 348. That can pass the peak of 265 to 291, which only 32 waiting clients set.
-[Performance](../docs/performance.md#too-many-searches) has the rest of those runs.
+[Performance](earlier-timings.md#too-many-searches) has the rest of those runs.
 
 ## Options
 

@@ -381,7 +381,7 @@ By the medians, a load is 21% slower. A new listing takes 1 ms more, and an edit
 
 ## The comparison at `d1b97dc5`
 
-The method is that of [Performance](../docs/performance.md#against-opensearch), with seed 4103 and a guess of 12,000 for Evenkeel.
+The method is that of [Performance](earlier-timings.md#against-opensearch), with seed 4103 and a guess of 12,000 for Evenkeel.
 
 | Measure | Evenkeel | OpenSearch |
 |---|---|---|
@@ -445,7 +445,7 @@ The later build's servers are over 600 MiB larger, and after a restart it refuse
 
 ## The comparison at `768af47d`
 
-The method is that of [Performance](../docs/performance.md#against-opensearch), with seed 4302. None of Evenkeel's 1.5M answers was wrong, stale or partial, and 150 were checked exactly.
+The method is that of [Performance](earlier-timings.md#against-opensearch), with seed 4302. None of Evenkeel's 1.5M answers was wrong, stale or partial, and 150 were checked exactly.
 
 | Measure | Evenkeel | OpenSearch |
 |---|---|---|
@@ -545,3 +545,5 @@ but we had kept only each step's summary, and the nodes' logs went with the mach
 
 The router's limit of 8,192 connections is not the cause, since `bench` opens about 2,048 at most. To see the failure again, two clusters of `c1f31cd0` with 900,000 listings ran 95 steps
 of 3 s, at 14,000, 20,000 and 16,000 searches a second in turn. No search failed, nor did any of Evenkeel's in the comparison at `030a920f`. A [likely cause](bugs/bench-meets-closed-connections.md) was found later.
+
+[Earlier timings](earlier-timings.md) has the runs that the manual gave before 0.3.0.
