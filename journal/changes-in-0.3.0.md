@@ -42,6 +42,7 @@
 - Writes go on within a fraction of a second when a server's process dies and its machine lives.
 - A server's return no longer stalls edits for seconds. It takes its leads back after 8 s, one a second. `down` stops a machine's coordinator last.
 - A restarted server joins its groups together once its index is open. Under load, health is yellow until it has [warmed up](../docs/operations.md#after-a-start), so a rolling restart waits for that.
+- Servers that restart together take their groups back, and are no longer emptied first.
 - Routers rehearse briefly on small indexes too.
 - After every server has restarted, searches go on from the last term counts, and do not wait for new ones.
 - A returning server gets its share of each word before it joins its groups, so no word is above 1.3x at its return. That needs feature level 17.

@@ -657,6 +657,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A restore was refused for its pinned words](too-many-pins-refuse-a-restore.md) | Fixed |
 | [A trending word stayed at 3x on a hollowed server](trending-word-piles-up.md) | Fixed |
 | [Two bulks replaced a listing, and both were refused when they put it back](two-replacements-leave-a-listing-absent.md) | Fixed |
+| [Two servers that restarted together left the cluster yellow for minutes](two-restarts-stay-yellow.md) | Fixed |
 | [When two servers failed under a feed, a search with facets was a 503 and named none](unconfirmed-hits-refuse-the-search.md) | Fixed |
 | [An idle cluster refused most of a bulk of uneven edits](uneven-edits-are-refused.md) | Fixed |
 | [A test of unread responses raced its own cutoff](unread-response-test-races-its-cutoff.md) | Fixed |

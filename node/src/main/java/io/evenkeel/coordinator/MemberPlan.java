@@ -135,15 +135,20 @@ final class MemberPlan {
     return map.machinesOf(map.serving(group));
   }
 
-  /** A member that returns before its replacement has a copy is cheaper to keep than to empty. */
+  /**
+   * A member that returns before it has been emptied is cheaper to keep, if its replacement has no
+   * copy yet or would hand a group back afterwards. The newest member has the least to hand back.
+   */
   private void reinstate(Group group) {
     for (int former : group.leavingOwners()) {
       if (map.server(former).state() == State.UP
           && !isFull(former)
           && group.replicaOn(former) == null
           && !isCut(group.leader(), former)) {
-        group.members().stream()
-            .filter(member -> !group.owners().contains(member) && !planned.containsKey(group.id()))
+        Stream.concat(
+                group.members().stream().filter(member -> !group.owners().contains(member)),
+                group.members().reversed().stream().filter(id -> isBetter(group, id, former)))
+            .filter(_ -> !planned.containsKey(group.id()))
             .map(newcomer -> swap(group, newcomer, former))
             .filter(members -> map.machinesOf(members) == members.size())
             .filter(members -> chooser.zonesOf(members) >= chooser.zonesOf(group.members()))
@@ -151,6 +156,16 @@ final class MemberPlan {
             .ifPresent(members -> set(group, members));
       }
     }
+  }
+
+  /** Whether zones or evenness call for the joiner in the leaver's place. */
+  private boolean isBetter(Group group, int leaver, int joiner) {
+    return !hasAbsentMember(group)
+        && copies(group) > 0
+        && atMost(levelToImprove).test(joiner)
+        && reachesAll(joiner, without(group, leaver))
+        && (chooser.zonesOf(swap(group, leaver, joiner)) > chooser.zonesOf(group.members())
+            || chooser.groupsOf(joiner) <= chooser.groupsOf(leaver) - 2);
   }
 
   private boolean isCut(int one, int other) {

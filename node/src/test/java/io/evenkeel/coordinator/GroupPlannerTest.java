@@ -93,6 +93,38 @@ class GroupPlannerTest {
     assertThat(map().group(0).members()).containsExactlyInAnyOrderElementsOf(members);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4", "12"})
+  void membersThatReturnBeforeTheyAreEmptiedTakeTheirSeatsBack(int servers) {
+    start(servers);
+    List<Group> before = map().groups();
+    lose(server -> server == 1 || server == 2);
+    planWithoutMoves();
+    assertThat(map().groups()).anyMatch(group -> group.owners().size() == 4);
+
+    for (int id : List.of(1, 2)) {
+      apply(List.of(new Command.MarkServer(map().server(id).replica(), true)));
+    }
+    planWithoutMoves();
+
+    for (Group group : before) {
+      assertThat(map().group(group.id()).members())
+          .containsExactlyInAnyOrderElementsOf(group.members());
+    }
+  }
+
+  /** Copies are made, but no server's share is moved away. */
+  private void planWithoutMoves() {
+    for (int round = 0; round < 20; round++) {
+      apply(
+          map().groups().stream()
+              .flatMap(this::nextStep)
+              .filter(Command.ChangeGroup.class::isInstance)
+              .toList());
+      apply(planner.plan(new Census(map()), _ -> true, Set.of(), nowNanos));
+    }
+  }
+
   @Test
   void aServerThatAnswersButNeverCatchesUpIsReplacedAndLaterTriedAgain() {
     start(12);
