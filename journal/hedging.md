@@ -81,3 +81,45 @@ So early hedges gain about 5 ms at light load, and nothing that shows under load
 | A spare for any stuck frame | Fifty routers in an overload answered 21 searches of a possible 712. Nothing is now asked twice of a relay that answers pings while the servers are saturated. |
 
 At 2,000 servers the roots limit the rate: each sends 166 requests a tick. `evenkeel.rangeServers` trades that against the relays' merging, and has not been tried.
+
+## Hedging a large frame later, which is off
+
+On 48 machines, from 8,000 searches a second, only 10 to 25% of hedges won. A late server was mostly working through its queue, and each hedge gave about six neighbours a further request.
+With `evenkeel.hedgeFrames=6`, an overdue request waits for six times its frame's work before it is hedged, unless its server is suspect. By the servers' capacities, that is about 5 ms at 2,000 a second, and 24 at 14,000.
+
+The scale simulator was set to resemble that run, with a dearer search at a lower rate. Each figure is p99 in ms over 5 s.
+
+```sh
+bin/scale-sim --traced --servers 48 --per-machine 1 --cores 2 --routers 8 --router-cores 8 --listings 1000 --writes 0 \
+  --cost SEARCH=130 --cost HTTP_SEARCH=60 --cost FRAME=500 --cost SLOW_MACHINE_TIMES=1.8 --cost NEXT_SLOWEST_TIMES=1.5 \
+  --cost SPELL=300000 --cost SPELL_GAP=6000000 --cost SPELL_TIMES=2.2 --searches 2000,6500 --seconds 1,2,5
+```
+
+| Seed | 1 | 2 | 3 | 4 |
+|---|--:|--:|--:|--:|
+| **The default** | 97 | 173 | 117 | 118 |
+| The hedge waits: `hedgeFrames=6` | 92 | 168 | 104 | 115 |
+| No early hedges: `spareHedgePercent=0` | 91 | 158 | 109 | 103 |
+| That, and overdue after 20 ms and three medians | 99 | 113 | 105 | 111 |
+| Overdue later, by six times the work | 94 | 159 | 104 | 109 |
+| A cover may go to any shorter queue: `coverSoonerPercent=100` | 103 | 170 | | |
+| One range, so that its relay sees every queue | 119 | 131 | | |
+
+The gain in p99 is small, and within one run's noise. But hedges fall from 123 a second to 56, while those that win fall only from 17 to 15. Relays send 7% fewer requests, and servers use 2% less CPU.
+With the usual traced costs at 2,000 a second, p99 was 54 and 59 ms before, and 54 and 60 after.
+
+Having no early hedges does as well here, but gives them up at light load, where a third of them win. Being overdue later also put off pings, and `StutteringTest` then failed by one cover.
+
+**The machines did not bear it out, so the default stands.** These are p99 in ms of single runs, in this order. The hosts drifted so much that the default alone ranged from 167 to 330. `hedgeFrames=6` itself was not run there.
+
+| On 48 machines | 8,000 a second | 14,000 |
+|---|--:|--:|
+| The default | 97 | 167 |
+| No early hedges | | 135 |
+| One range | | 211 |
+| No early hedges, and overdue after 20 ms and three medians | | 297 |
+| Overdue later, by six times the work | 133 | 166 to 190 |
+| The default, straight after | 83 | 330 |
+
+**What is left is the queue of a server in a slow spell.** In the simulator, of the requests that servers held for over 40 ms, two thirds were an owner's own, mostly sent while its forecast queue was under 30 ms.
+Three in ten were covers from other ranges, whose relays cannot see that queue. A server that refused such covers at once would remove those, and has not been built.

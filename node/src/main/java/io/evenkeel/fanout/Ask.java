@@ -7,6 +7,8 @@ import io.evenkeel.index.Share;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.HedgePolicy.Decision;
 import io.evenkeel.runtime.HedgePolicy.Kind;
+import io.evenkeel.runtime.PeerState;
+import io.evenkeel.runtime.Tunable;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,14 @@ final class Ask {
   /** No request is expected to take more than so many times the frame's median one. */
   private static final int MOST_MEDIANS = 2;
 
+  /**
+   * A hedge waits for so many times the frame's work once it is overdue. In the scale simulator, 6
+   * halves the hedges and takes 5% off p99. It is off because a like rule had the longer tail at
+   * 8,000 searches a second on 48 machines. Turn it on where servers are short of CPU and few
+   * hedges win. See journal/hedging.md.
+   */
+  private static final double HEDGE_FRAMES = Tunable.number("hedgeFrames", 0);
+
   /** A larger one is not covered for a full queue, as the covers' copies would fill the others. */
   private static final int LARGE_FRAME_BYTES = 1 << 20;
 
@@ -45,6 +55,7 @@ final class Ask {
   private double work;
   private long expectedNanos;
   private boolean overdue;
+  private long overdueAtNanos;
   private boolean answered;
 
   /** Whether a reply may yet come and be taken. */
@@ -132,6 +143,7 @@ final class Ask {
   private void noteOverdue() {
     if (!overdue) {
       overdue = true;
+      overdueAtNanos = exchange.ageNanos();
       exchange.holdAgainstReceiver();
       peers.times.count(Event.OVERDUE, 1);
       peers.get(server).overdue++;
@@ -146,7 +158,20 @@ final class Ask {
     return !gather.frame.isDrill()
         && gather.hold.isNone()
         && (peers.hasStopped(address)
-            || new Forecast(gather, false).othersHaveTime(shares, server, exchange.ageNanos()));
+            || (isWorthItsCost()
+                && new Forecast(gather, false)
+                    .othersHaveTime(shares, server, exchange.ageNanos())));
+  }
+
+  /**
+   * A hedge costs the neighbours several times the frame's work, and a server that answers pings
+   * mostly finishes a large frame before they could.
+   */
+  private boolean isWorthItsCost() {
+    double workNanos = gather.frame.searches() * 1e9 / peers.medianCapacity;
+    return peers.detector.stateOf(address).isAtLeast(PeerState.SUSPECT)
+        || exchange.ageNanos() - overdueAtNanos
+            >= HEDGE_FRAMES * Math.min(workNanos, (double) gather.medianNanos());
   }
 
   /** A request that lost its race was cancelled, and its refusal shows how slow its server is. */
