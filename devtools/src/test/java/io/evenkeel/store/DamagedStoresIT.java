@@ -23,6 +23,10 @@ import org.junit.jupiter.api.Test;
 /** Real servers whose record stores were harmed while they were stopped. */
 class DamagedStoresIT {
   private static final int BULK = 200;
+
+  /** The most that an {@code _mget} takes. */
+  private static final int IDS_PER_GET = 10_000;
+
   private static final Duration LONG = Duration.ofMinutes(2);
 
   @AutoClose private final TestCluster cluster = TestCluster.start(3, 1);
@@ -224,10 +228,16 @@ class DamagedStoresIT {
   }
 
   private void assertAllAreFound() {
-    String ids = IntStream.range(0, loaded).mapToObj(id -> "\"" + id + "\"").collect(joining(","));
+    for (int from = 0; from < loaded; from += IDS_PER_GET) {
+      assertAreFound(from, Math.min(loaded, from + IDS_PER_GET));
+    }
+  }
+
+  private void assertAreFound(int from, int to) {
+    String ids = IntStream.range(from, to).mapToObj(id -> "\"" + id + "\"").collect(joining(","));
     var reply =
         cluster.send("POST", "/jobs/_mget?_source=false", "{\"ids\": [" + ids + "]}").json();
-    assertThat(reply.findValuesAsText("found")).hasSize(loaded).containsOnly("true");
+    assertThat(reply.findValuesAsText("found")).hasSize(to - from).containsOnly("true");
   }
 
   private static List<Path> logsOf(NodeFolder server) throws IOException {
