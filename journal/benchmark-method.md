@@ -547,3 +547,19 @@ The router's limit of 8,192 connections is not the cause, since `bench` opens ab
 of 3 s, at 14,000, 20,000 and 16,000 searches a second in turn. No search failed, nor did any of Evenkeel's in the comparison at `030a920f`. A [likely cause](bugs/bench-meets-closed-connections.md) was found later.
 
 [Earlier timings](earlier-timings.md) has the runs that the manual gave before 0.3.0.
+
+## The timings of 0.3.0
+
+| In [Performance](../docs/performance.md) | Commit | Core-seconds that the host took |
+|---|---|---|
+| Against OpenSearch and 0.2.0 (`7b49efde`) | `394b00fa` | 2 to 3 in each of Evenkeel's runs, 4 to 23 in the others |
+| The peak of 31,297, and the longer hold | `de4a0ab0` | 60 |
+| Restarts and failures | `505a1c9d` | 269 for the peak, `kill`, `freeze` and `roll`; 7 for the rest |
+| Slow machines | `d9416029` | 321 |
+
+The peak of 31,297 cost 316 µs a search, and the later ones 354 to 431. The two commits never took turns on one machine, so a regression is not ruled out.
+Nor do we know why the later rounds were slower: the host, or an index that had taken more writes. Evenkeel's load in the comparison overlapped OpenSearch's forced merge.
+The first version was not timed again.
+
+Slow machines were first tried at `f64f520c`, with seed 1001 and a warm-up of only 60 s. On a quiet host, 11,000 searches a second held when calm, and with stalls p99 was 144 ms at 6,400 and then 111 ms at 8,800.
+In two rounds on a busy host, 11,000 did not hold, and with stalls 8,800 had a p99 of 255 and 259 ms, with 28% and 10% 429s.
