@@ -563,3 +563,9 @@ The first version was not timed again.
 
 Slow machines were first tried at `f64f520c`, with seed 1001 and a warm-up of only 60 s. On a quiet host, 11,000 searches a second held when calm, and with stalls p99 was 144 ms at 6,400 and then 111 ms at 8,800.
 In two rounds on a busy host, 11,000 did not hold, and with stalls 8,800 had a p99 of 255 and 259 ms, with 28% and 10% 429s.
+
+### One score out of tolerance
+
+With seed 1006, the first step after the load has one wrong answer, and a fresh load gave one again. It is a `multi_match` of `junior truck stibratet` on `title^3` and `description`, with a bound on the date.
+Hit 1, `job-1376186`, ranks by 9.97 where the checker expects 15.37. OpenSearch also had exactly one wrong answer in that step, but its reason was not kept.
+So we suspect the checker's weight for a rare word, and have not shown it.
