@@ -568,4 +568,4 @@ In two rounds on a busy host, 11,000 did not hold, and with stalls 8,800 had a p
 
 With seed 1006, the first step after the load has one wrong answer, and a fresh load gave one again. It is a `multi_match` of `junior truck stibratet` on `title^3` and `description`, with a bound on the date.
 Hit 1, `job-1376186`, scores 9.97 by the checker's BM25, and the checker's best listing 15.37. OpenSearch also had exactly one wrong answer in that step, but its reason was not kept.
-So we suspect the checker's weight for a rare word, and have not shown it.
+So we suspected the checker's weight for a rare word. That was wrong: [the checker is right](bugs/rare-words-weigh-too-little.md).
