@@ -48,15 +48,7 @@ class HttpsTest {
     var mixed =
         new HttpSecurity(files.certificate(), dir.resolve("other.key"), files.credentials());
 
-    assertThatThrownBy(
-            () ->
-                HttpServer.start(
-                        new HttpSettings("127.0.0.1", 0, mixed),
-                        List.of(),
-                        Runnable::run,
-                        MemoryBudget.ofHeap(),
-                        new Departure(Clock.SYSTEM))
-                    .close())
+    assertThatThrownBy(() -> start(mixed, List.of()).close())
         .hasMessageContaining("belong together");
   }
 
@@ -98,13 +90,7 @@ class HttpsTest {
             Route.probe("ready", "/_ready", () -> true),
             Route.immediate("more", Role.READ, _ -> RestResponse.text(200, ""))
                 .on("GET", "/_ready/more"));
-    try (var server =
-            HttpServer.start(
-                new HttpSettings("127.0.0.1", 0, files),
-                routes,
-                Runnable::run,
-                MemoryBudget.ofHeap(),
-                new Departure(Clock.SYSTEM));
+    try (var server = start(files, routes);
         Socket tls =
             ClientTls.trusting(dir.resolve("ca.pem"))
                 .getSocketFactory()
@@ -149,13 +135,7 @@ class HttpsTest {
                     "write", Role.WRITE, _ -> RestResponse.text(200, "" + written.getAndSet(true)))
                 .on("POST", "/_write")
                 .body(10));
-    try (var server =
-            HttpServer.start(
-                new HttpSettings("127.0.0.1", 0, files),
-                routes,
-                Runnable::run,
-                MemoryBudget.ofHeap(),
-                new Departure(Clock.SYSTEM));
+    try (var server = start(files, routes);
         Socket reader = send(server, login, "GET /_wait", "");
         Socket writer =
             send(
@@ -186,6 +166,15 @@ class HttpsTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static HttpServer start(HttpSecurity security, List<Route> routes) throws IOException {
+    return HttpServer.start(
+        new HttpSettings("127.0.0.1", 0, security),
+        routes,
+        Runnable::run,
+        MemoryBudget.ofHeap(),
+        new Departure(Clock.SYSTEM));
   }
 
   private Socket send(HttpServer server, Credentials.Login login, String request, String headers)

@@ -46,7 +46,8 @@ class LeavingServersIT {
   void aDrainEndsThoughOneOfItsListingsIsEditedWithoutAPause(Placement placement) {
     try (TestCluster cluster = TestCluster.start(SERVERS.size(), ROUTERS, placement, false)) {
       cluster.send("PUT", "/jobs", MAPPING).orThrow();
-      write(cluster, IntStream.range(0, 400).mapToObj(Integer::toString).toList(), "plain");
+      TaggedListings.write(
+          cluster, IntStream.range(0, 400).mapToObj(Integer::toString).toList(), "plain");
       String busy = on(cluster, "server-3", "_search", ALL).at("/hits/hits/0/_id").asText();
       var editing = new AtomicBoolean(true);
       var edits = new AtomicLong();
@@ -100,13 +101,13 @@ class LeavingServersIT {
               .filter(id -> Ranges.equal(groups).groupOf(Hashes.of(id)) == 0)
               .limit(330)
               .toList();
-      write(cluster, ofOneGroup.subList(0, 30), "early");
+      TaggedListings.write(cluster, ofOneGroup.subList(0, 30), "early");
       String lost =
           SERVERS.stream().filter(each -> count(cluster, each, ALL) > 0).findFirst().orElseThrow();
       cluster.local().node(lost).kill();
       assertThat(Wait.until(Duration.ofMinutes(1), () -> stateOf(cluster, lost).equals("down")))
           .isTrue();
-      write(cluster, ofOneGroup.subList(30, 330), "late");
+      TaggedListings.write(cluster, ofOneGroup.subList(30, 330), "late");
 
       cluster.send("POST", "/_evenkeel/lost/" + lost, "").orThrow();
       awaitGreen(cluster);
@@ -130,7 +131,8 @@ class LeavingServersIT {
       cluster.send("PUT", "/jobs", MAPPING).orThrow();
       int groups = status(cluster).at("/groups/total").asInt();
       ToIntFunction<String> groupOf = id -> Ranges.equal(groups).groupOf(Hashes.of(id));
-      write(cluster, IntStream.range(0, 3000).mapToObj(Integer::toString).toList(), "plain");
+      TaggedListings.write(
+          cluster, IntStream.range(0, 3000).mapToObj(Integer::toString).toList(), "plain");
       cluster.send("POST", "/jobs/_refresh", "").orThrow();
       Function<String, Set<Integer>> groupsOn =
           server ->
@@ -148,7 +150,7 @@ class LeavingServersIT {
             .forEach(late::add);
       }
       assertThat(late).as("100 for each of four servers").hasSize(400);
-      write(cluster, late, "late");
+      TaggedListings.write(cluster, late, "late");
       cluster.send("POST", "/jobs/_refresh", "").orThrow();
       assertThat(unlevelable(cluster)).as("before the drain").doesNotContain("tag=late");
       List<String> all = IntStream.range(0, 5).mapToObj(id -> "server-" + id).toList();
@@ -215,19 +217,5 @@ class LeavingServersIT {
   private static JsonNode on(TestCluster cluster, String server, String endpoint, String body) {
     String path = "/jobs/%s?preference=_only_nodes:%s".formatted(endpoint, server);
     return cluster.send("POST", path, body).orThrow().json();
-  }
-
-  /** Writes them until all are taken. */
-  private static void write(TestCluster cluster, List<String> ids, String tag) {
-    String lines =
-        ids.stream()
-            .map(id -> "{\"index\": {\"_id\": \"%s\"}}\n{\"tag\": \"%s\"}\n".formatted(id, tag))
-            .collect(Collectors.joining());
-    Request bulk = Request.ndjson("/jobs/_bulk?refresh=true", lines);
-    assertThat(
-            Wait.until(
-                Duration.ofMinutes(1),
-                () -> !cluster.client().send(bulk).json().path("errors").asBoolean(true)))
-        .isTrue();
   }
 }

@@ -6,11 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.ServerCounts;
 import io.evenkeel.testing.TestCluster;
-import io.evenkeel.tools.client.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +27,8 @@ class ReturningServerIT {
       cluster.send("PUT", "/jobs", MAPPING).orThrow();
       cluster.local().node("server-3").kill();
       assertThat(Wait.until(Duration.ofMinutes(1), () -> isDown(cluster, "server-3"))).isTrue();
-      writeNurses(cluster);
+      TaggedListings.write(
+          cluster, IntStream.range(0, LISTINGS).mapToObj(Integer::toString).toList(), "nurse");
       int wholeWithoutIt = wholeGroups(cluster);
 
       var started = CompletableFuture.runAsync(() -> cluster.local().start("server-3"));
@@ -62,18 +61,5 @@ class ReturningServerIT {
         .valueStream()
         .filter(server -> server.path("name").asText().equals(name))
         .anyMatch(server -> server.path("state").asText().equals("down"));
-  }
-
-  private static void writeNurses(TestCluster cluster) {
-    String lines =
-        IntStream.range(0, LISTINGS)
-            .mapToObj("{\"index\": {\"_id\": \"%d\"}}\n{\"tag\": \"nurse\"}\n"::formatted)
-            .collect(Collectors.joining());
-    Request bulk = Request.ndjson("/jobs/_bulk?refresh=true", lines);
-    assertThat(
-            Wait.until(
-                Duration.ofMinutes(1),
-                () -> !cluster.client().send(bulk).json().path("errors").asBoolean(true)))
-        .isTrue();
   }
 }
