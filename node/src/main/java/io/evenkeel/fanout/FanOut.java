@@ -100,6 +100,15 @@ public final class FanOut {
     return peers.times;
   }
 
+  /** Notes a search that ended with that answer, after so long, and so much of it for its hits. */
+  public void searched(Answer answer, long nanos, long fetchNanos) {
+    int last = answer.coverage().slowest();
+    if (lane == Lane.CHEAP && last >= 0) {
+      log.searches.ended(
+          new SearchTimes.Search(nanos / 1000, answer.path(), fetchNanos / 1000, last));
+    }
+  }
+
   /** How each server has done for this node. */
   public List<PeerFigures> figures() {
     return peers.figures();
@@ -144,14 +153,15 @@ public final class FanOut {
       }
     }
     var answers = new CompletableFuture<List<Answer>>();
+    long askedNanos = loop.nowNanos();
     submit(
         new JobQueue.Kind(scope, indexId, 0, List.of()),
         new JobQueue.Ticket(
             packed,
             null,
             asOf,
-            new Deadline(loop.nowNanos(), deadlineNanos),
-            (merged, places) -> unpack(jobs, merged, places, pay, answers),
+            new Deadline(askedNanos, deadlineNanos),
+            (merged, places) -> unpack(jobs, merged, places, askedNanos, pay, answers),
             () ->
                 answers.complete(
                     Collections.nCopies(jobs.size(), unanswered(owners(asOf, scope))))));
@@ -162,6 +172,7 @@ public final class FanOut {
       List<Job> jobs,
       Merged merged,
       int[] places,
+      long askedNanos,
       LongConsumer pay,
       CompletableFuture<List<Answer>> answers) {
     List<Answer> all = new ArrayList<>(jobs.size());
@@ -174,6 +185,7 @@ public final class FanOut {
                 job,
                 merged,
                 places[all.size()],
+                askedNanos,
                 own -> pay.accept(paid.updateAndGet(_ -> forEarlier + own))));
       }
       answers.complete(all);
@@ -182,7 +194,8 @@ public final class FanOut {
     }
   }
 
-  private static Answer unpack(Job job, Merged merged, int place, LongConsumer pay) {
+  private static Answer unpack(
+      Job job, Merged merged, int place, long askedNanos, LongConsumer pay) {
     PackedAnswers packed = merged.answers();
     int offset = merged.offsets()[place];
     long bytes = merged.offsets()[place + 1] - offset + packed.glossary().excessBytes();
@@ -196,11 +209,17 @@ public final class FanOut {
             offset,
             job.plan(),
             more -> pay.accept(packedBytes + Math.max(packedBytes, objectBytes.addAndGet(more))));
-    return new Answer(partial, packed.hasMore(offset), merged.owners(), merged.coverage());
+    return new Answer(
+        partial,
+        packed.hasMore(offset),
+        merged.owners(),
+        merged.coverage(),
+        merged.pathSince(askedNanos));
   }
 
   private static Answer unanswered(List<Integer> owners) {
-    return new Answer(Partial.EMPTY, false, owners.size(), new Coverage(owners, false, 0, -1));
+    return new Answer(
+        Partial.EMPTY, false, owners.size(), new Coverage(owners, false, 0, -1), CriticalPath.NONE);
   }
 
   long lagNanos() {

@@ -55,6 +55,8 @@ final class FanOutLog {
     }
   }
 
+  final SearchTimes searches;
+
   private final String role;
   private final Peers peers;
   private final FanOutTimes logged = new FanOutTimes();
@@ -64,6 +66,7 @@ final class FanOutLog {
   FanOutLog(String role, Peers peers) {
     this.role = role;
     this.peers = peers;
+    searches = new SearchTimes(peers.loop, id -> peers.map().server(id).name(), LOG::info);
     loggedAtNanos = peers.loop.nowNanos();
   }
 

@@ -17,6 +17,8 @@ public final class FanOutTimes {
     WAIT,
     /** From then until the median answer. */
     MEDIAN,
+    /** From then too, until nine in ten have come, unless the frame ends first. */
+    MOST,
     /** From then too, until the last answer that counts. */
     LAST,
     /** Merging the answers, and handing them on. */

@@ -230,6 +230,9 @@ final class Gather {
       peers.usualCounted.add(countedNanos);
       reachMedian(tookNanos);
     }
+    if (firstAnswers == Math.ceilDiv(9 * firstRequests, 10) && !done) {
+      peers.times.took(Stage.MOST, peers.loop.nowNanos() - leftAtNanos);
+    }
   }
 
   private void reachMedian(long nanos) {

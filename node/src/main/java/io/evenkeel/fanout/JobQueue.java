@@ -69,7 +69,11 @@ final class JobQueue {
       List<Share> leftOut,
       Coverage coverage,
       long leftAtNanos,
-      CriticalPath path) {}
+      CriticalPath path) {
+    CriticalPath pathSince(long arrivedNanos) {
+      return path.afterBatching(leftAtNanos - arrivedNanos);
+    }
+  }
 
   /** The tickets of one frame. */
   static final class Batch {

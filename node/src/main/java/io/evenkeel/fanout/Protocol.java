@@ -71,7 +71,7 @@ final class Protocol {
    * @param heldNanos for how long the answering node had the request
    * @param queueFull whether it is a refusal from a node whose queue has no room
    * @param lagging the groups that a server refused only for {@linkplain Lagging lagging}
-   * @param path a relay's, and otherwise null
+   * @param path that of the answers, as far as the answering node knows it
    */
   record Reply(
       byte[] answers,

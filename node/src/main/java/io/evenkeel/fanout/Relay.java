@@ -130,7 +130,7 @@ public final class Relay {
             merged.leftOut(),
             merged.coverage(),
             mapWait.maps().current().version(),
-            merged.path().afterBatching(merged.leftAtNanos() - arrivedNanos))
+            merged.pathSince(arrivedNanos))
         .withOutlook(fanOut.outlook());
   }
 }

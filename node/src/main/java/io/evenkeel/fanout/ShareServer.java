@@ -165,7 +165,7 @@ public final class ShareServer {
             answered ->
                 answered == null
                     ? mapWait.refusal().withQueueFull(desk.queue.isFull())
-                    : replyWith(answered, ask, asOf))
+                    : replyWith(answered, ask, asOf, times))
         .thenApply(reply -> explained(reply, ask, asOf));
   }
 
@@ -318,7 +318,7 @@ public final class ShareServer {
     return owners.size();
   }
 
-  private Reply replyWith(Answered answered, AskShares ask, ClusterMap asOf) {
+  private Reply replyWith(Answered answered, AskShares ask, ClusterMap asOf, FrameTimes times) {
     PackedAnswers answers = answered.answers();
     List<Share> searched = answered.shares();
     List<Share> refused =
@@ -331,7 +331,7 @@ public final class ShareServer {
         refused,
         new Coverage(List.of(), false, mapWait.redefinedBy(asOf), self),
         mapWait.maps().current().version(),
-        null);
+        CriticalPath.onServer(times));
   }
 
   /** A group's shares are all allowed or all refused. */

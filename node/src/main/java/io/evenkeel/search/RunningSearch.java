@@ -74,6 +74,7 @@ final class RunningSearch {
 
   private @Nullable HeldView view;
   private @Nullable Statistics statistics;
+  private long startNanos;
   private long deadlineNanos;
   private int rounds;
   private long paidBytes;
@@ -106,6 +107,7 @@ final class RunningSearch {
   /** Searches. All rounds share one deadline, which counts from that start. */
   CompletableFuture<SearchResult> start(
       long startNanos, @Nullable HeldView held, @Nullable Statistics used) {
+    this.startNanos = startNanos;
     statistics = used;
     view = held;
     if (held != null) {
@@ -340,6 +342,7 @@ final class RunningSearch {
         return again(false);
       }
     }
+    parts.fanOut().searched(answer, parts.loop().nowNanos() - startNanos, fetch.pageNanos);
     return completedFuture(result(answer, found, fetch));
   }
 

@@ -41,6 +41,9 @@ final class VersionFetch {
 
   Inner inner = Inner.NONE;
 
+  /** How long the page took. */
+  long pageNanos;
+
   /** The owners of the others. */
   final Set<Integer> lacking = new TreeSet<>();
 
@@ -65,7 +68,8 @@ final class VersionFetch {
             .thenAccept(
                 shown -> {
                   page = shown;
-                  parts.fanOut().times().took(Stage.FETCH, parts.loop().nowNanos() - startNanos);
+                  pageNanos = parts.loop().nowNanos() - startNanos;
+                  parts.fanOut().times().took(Stage.FETCH, pageNanos);
                 });
     Extras extras = request.extras();
     return extras == null || !extras.needsPreview()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.fanout.Answer;
 import io.evenkeel.fanout.Coverage;
+import io.evenkeel.fanout.CriticalPath;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.store.Listing;
@@ -64,6 +65,7 @@ class CollapsedPagesTest extends LopsidedCluster {
   }
 
   private Answer answer(Plan plan, Integer... missing) {
-    return new Answer(look(plan), false, 12, new Coverage(List.of(missing), false, 0, 0));
+    return new Answer(
+        look(plan), false, 12, new Coverage(List.of(missing), false, 0, 0), CriticalPath.NONE);
   }
 }
