@@ -5,24 +5,24 @@ package io.evenkeel.tools.bench;
  * because a step that cannot hold gives up early and so costs little. The last step that held is
  * the highest that did.
  */
-record PeakFinder(double seconds, Trial trial) {
+public record PeakFinder(double seconds, Trial trial) {
   private static final double STRIDE = 1.08;
   private static final double LONG_STRIDE = STRIDE * STRIDE;
   private static final int MAX_STEPS = 14;
 
   /** Runs one step. */
-  interface Trial {
+  public interface Trial {
     Finding run(SendSchedule.Open pace);
   }
 
-  enum Finding {
+  public enum Finding {
     HELD,
     BROKE,
     /** It broke so soon that the peak is probably well below. */
     BROKE_AT_ONCE
   }
 
-  void searchFrom(double guess) {
+  public void searchFrom(double guess) {
     double held = 0;
     double broke = Double.POSITIVE_INFINITY;
     double rate = guess;

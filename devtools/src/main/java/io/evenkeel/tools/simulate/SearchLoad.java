@@ -1,5 +1,6 @@
 package io.evenkeel.tools.simulate;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
@@ -8,21 +9,31 @@ import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
-/** One timed run of one kind of search. An answer that is refused or partial is a failure. */
+/** One timed run of one kind of search. An answer that is refused, partial or wrong fails. */
 final class SearchLoad {
+  private static final long LIMIT_MICROS = 100_000;
+
   private final ClusterClient client;
   private final Supplier<Request> requests;
+  private final Predicate<JsonNode> isRight;
   private final Duration length;
   private final Histogram micros = new ConcurrentHistogram(3);
   private final LongAdder failed = new LongAdder();
+  private final LongAdder wrong = new LongAdder();
 
   private double seconds;
 
-  SearchLoad(ClusterClient client, Supplier<Request> requests, Duration length) {
+  SearchLoad(
+      ClusterClient client,
+      Supplier<Request> requests,
+      Predicate<JsonNode> isRight,
+      Duration length) {
+    this.isRight = isRight;
     this.client = client;
     this.requests = requests;
     this.length = length;
@@ -62,11 +73,22 @@ final class SearchLoad {
 
   private void send(long dueNanos) {
     Response reply = client.sendAsync(requests.get()).exceptionally(_ -> null).join();
-    if (reply != null && reply.ok() && reply.json().at("/_shards/failed").asInt() == 0) {
+    JsonNode answer = reply != null && reply.ok() ? reply.json() : null;
+    if (answer == null || answer.at("/_shards/failed").asInt() > 0) {
+      failed.increment();
+    } else if (isRight.test(answer)) {
       micros.recordValue((System.nanoTime() - dueNanos) / 1_000);
     } else {
-      failed.increment();
+      wrong.increment();
     }
+  }
+
+  boolean holds() {
+    return failed.sum() + wrong.sum() == 0 && micros.getValueAtPercentile(99) < LIMIT_MICROS;
+  }
+
+  long wrong() {
+    return wrong.sum();
   }
 
   double answeredPerSecond() {
