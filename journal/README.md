@@ -142,6 +142,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Lean bases, large servers and cheaper loads](lean-bases.md)
 - [Paging out standby, and folds through the disk](paging-out-standby.md)
 - [What a load costs](cost-of-a-load.md)
+- [A load of many large servers](a-wide-load.md)
 - [An unreadable definition is a schema without fields](unreadable-definitions.md)
 
 ## Measuring

@@ -35,12 +35,24 @@ public record ReplicationParts(
     Headroom headroom,
     Limits limits) {
   /**
-   * Sizes that trade the time to catch up against the load of doing so.
+   * Sizes that trade speed against the load on a server.
    *
    * @param keptLogBytes how far a member can fall behind in a group and still need no copy
    * @param copyBytesPerSecond how fast one server sends copies, in all
+   * @param activeBulkBytes how much of bulks a leader works on at once in a group that is slow
    */
-  public record Limits(long keptLogBytes, long copyBytesPerSecond, long copyPieceBytes) {
-    public static final Limits DEFAULT = new Limits(16 << 20, 48 << 20, 512 << 10);
+  public record Limits(
+      long keptLogBytes, long copyBytesPerSecond, long copyPieceBytes, long activeBulkBytes) {
+    /** Those of a small server. */
+    public static final Limits DEFAULT = of(1, 0);
+
+    /**
+     * A write passes through a thread on each of several cores. With too few under way, each of
+     * those idles whenever another stalls: see journal/a-wide-load.md.
+     */
+    public static Limits of(int cores, long heapBytes) {
+      long times = Math.clamp(Math.min(cores - 1, heapBytes / (320 << 20)), 1, 8);
+      return new Limits(16 << 20, 48 << 20, 512 << 10, times * (512 << 10));
+    }
   }
 }

@@ -75,6 +75,15 @@ public final class MemoryBudget {
       }
     }
 
+    /** Takes bytes that would only be of use, unless the budget would then be tight. */
+    public synchronized boolean addIfAmple(long bytes) {
+      boolean ample = usedBytes.get() + bytes <= capacityBytes / 2;
+      if (ample) {
+        addRegardless(bytes);
+      }
+      return ample;
+    }
+
     /** Says that nobody waits for a read any more, so that it is refused whatever it asks next. */
     public synchronized void abandon() {
       refusal = new ApiException(408, "timeout_exception", "the client has left");

@@ -252,7 +252,7 @@ public final class ServerNode implements AutoCloseable {
             store,
             new Headroom(
                 new IdleTime(Path.of("/proc"), Runtime.getRuntime().availableProcessors())),
-            ReplicationParts.Limits.DEFAULT,
+            ReplicationParts.Limits.of(SystemThreads.CORES, Runtime.getRuntime().maxMemory()),
             node.data());
     var parts =
         IndexedServer.of(

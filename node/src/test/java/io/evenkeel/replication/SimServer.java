@@ -26,7 +26,7 @@ public record SimServer(
 
   /** Small, so that a few writes are enough to need a copy of several pieces. */
   public static final ReplicationParts.Limits LIMITS =
-      new ReplicationParts.Limits(8 << 10, 1 << 20, 1 << 10);
+      new ReplicationParts.Limits(8 << 10, 1 << 20, 1 << 10, 512 << 10);
 
   /** A scenario sends the notices itself. */
   record Watcher(long secret) implements ExitWatch {

@@ -52,7 +52,16 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Completes with the reply, whatever its status, or fails with an {@link IOException}. */
   public CompletableFuture<Response> sendAsync(Request request) {
-    return http.sendAsync(build(request, urls.next().getFirst()), BodyHandlers.ofByteArray())
+    return sendAsync(request, urls.next().getFirst());
+  }
+
+  /** The same, but out of turn. Numbers in a row go to different URLs, and wrap round. */
+  public CompletableFuture<Response> sendAsync(Request request, int urlNumber) {
+    return sendAsync(request, urls.numbered(urlNumber));
+  }
+
+  private CompletableFuture<Response> sendAsync(Request request, String base) {
+    return http.sendAsync(build(request, base), BodyHandlers.ofByteArray())
         .thenApply(ClusterClient::response);
   }
 

@@ -53,6 +53,11 @@ final class Urls {
     return byRank.values().stream().flatMap(List::stream).toList();
   }
 
+  /** The same one for each number, in whatever order the URLs were given. */
+  String numbered(int number) {
+    return all.stream().sorted().toList().get(Math.floorMod(number, all.size()));
+  }
+
   /**
    * Notes a request that was sent then, and timed out. What has silenced one router may have
    * silenced others, so all are suspected, unless they have been since.

@@ -6,13 +6,27 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
-/** Loads a part of the corpus in bulk, as fast as the cluster takes it. */
-public record CorpusLoader(Target target, Corpus corpus, Part part, int connections) {
-  private static final int BATCH = 1_000;
+/**
+ * Loads a part of the corpus in bulk, as fast as the cluster takes it. The connections of all parts
+ * are dealt out among the URLs, and each keeps to its own while that replies, so a slow router gets
+ * fewer bulks.
+ *
+ * @param bulk the most listings in one request
+ */
+public record CorpusLoader(Target target, Corpus corpus, Part part, int connections, int bulk) {
+  /** The parts take turns at so many listings. */
+  public static final int BATCH = 1_000;
+
+  /**
+   * A small index can grow only by a part of itself at a time, so bulks that are larger than a
+   * batch begin once so many times as many listings are stored as would be in flight.
+   */
+  private static final int STORED_PER_IN_FLIGHT = 4;
 
   /** The time runs until the listings are searchable. */
   public record Loaded(long listings, double seconds) {
@@ -27,19 +41,21 @@ public record CorpusLoader(Target target, Corpus corpus, Part part, int connecti
       target.awaitGreen(); // A part may start late, into a cluster that the others keep busy.
     }
     var sender = new VersionedSender(target, corpus, Trouble.NONE);
-    var nextBatch = new AtomicLong(part.index());
+    var next = new AtomicLong();
     var done = new AtomicLong();
-    Runnable worker =
-        () -> {
-          for (var batch = take(nextBatch); !batch.isEmpty(); batch = take(nextBatch)) {
-            sender.send(batch);
-            progress.accept(done.addAndGet(batch.size()));
+    IntConsumer worker =
+        firstUrl -> {
+          int url = firstUrl;
+          for (var some = take(next, done); !some.isEmpty(); some = take(next, done)) {
+            url = sender.sendFrom(url, some);
+            progress.accept(done.addAndGet(some.size()));
           }
         };
     long start = System.nanoTime();
     try (var threads = Executors.newFixedThreadPool(connections)) {
-      Stream.generate(() -> CompletableFuture.runAsync(worker, threads))
-          .limit(connections)
+      IntStream.range(0, connections)
+          .map(connection -> connection * part.count() + part.index())
+          .mapToObj(url -> CompletableFuture.runAsync(() -> worker.accept(url), threads))
           .toList()
           .forEach(CompletableFuture::join);
     }
@@ -47,9 +63,13 @@ public record CorpusLoader(Target target, Corpus corpus, Part part, int connecti
     return new Loaded(done.get(), Waits.secondsSince(start));
   }
 
-  private List<Write> take(AtomicLong nextBatch) {
-    long first = nextBatch.getAndAdd(part.count()) * BATCH;
-    return LongStream.range(first, Math.min(first + BATCH, corpus.size()))
+  /** {@code next} counts this part's listings alone. */
+  private List<Write> take(AtomicLong next, AtomicLong done) {
+    long size = Math.min(bulk, Math.max(BATCH, done.get() / STORED_PER_IN_FLIGHT / connections));
+    long first = next.getAndAdd(size);
+    return LongStream.range(first, first + size)
+        .map(own -> (own / BATCH * part.count() + part.index()) * BATCH + own % BATCH)
+        .takeWhile(number -> number < corpus.size())
         .mapToObj(number -> new Write(Write.Kind.ADD, number, 0))
         .toList();
   }

@@ -50,8 +50,16 @@ final class LoadOptions {
   @Option(
       names = "--load-connections",
       paramLabel = "N",
-      description = "Bulks of 1,000 listings in flight. Default: ${DEFAULT-VALUE}.")
+      description = "Bulks in flight. Default: ${DEFAULT-VALUE}.")
   int connections = 12;
+
+  @Option(
+      names = "--load-bulk",
+      paramLabel = "N",
+      description =
+          "The most listings in a bulk. Give a large cluster 30 for each server. Default:"
+              + " ${DEFAULT-VALUE}.")
+  int bulk = CorpusLoader.BATCH;
 
   @Option(
       names = "--skip-load",
@@ -81,6 +89,9 @@ final class LoadOptions {
     if (reload && (skip || !part.whole())) {
       throw new CommandException("--reload cannot be used with --skip-load or --part.");
     }
+    if (connections < 1 || bulk < 1) {
+      throw new CommandException("--load-connections and --load-bulk must be at least 1.");
+    }
     if (skip) {
       return null;
     }
@@ -93,7 +104,7 @@ final class LoadOptions {
     target.create(shards, replicas);
     long start = System.nanoTime();
     var tenthsShown = new AtomicLong();
-    return new CorpusLoader(target, corpus, part, connections)
+    return new CorpusLoader(target, corpus, part, connections, bulk)
         .load(
             done -> {
               long tenths = done * 10 * part.count() / listings;

@@ -13,7 +13,9 @@ import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -24,14 +26,48 @@ record VersionedSender(Target target, Corpus corpus, Trouble trouble) {
   private static final Duration BACK_OFF = Duration.ofMillis(100);
   private static final int PATIENCE_SECONDS = 180;
 
+  private interface Route {
+    CompletableFuture<Response> send(Request request);
+  }
+
   void send(List<Write> writes) {
     send(writes, _ -> {});
   }
 
   /** Reports the reason each time that a write must be sent again. */
   void send(List<Write> writes, Consumer<String> failed) {
+    send(writes, failed, target.client()::sendAsync);
+  }
+
+  /**
+   * Tries the URL with that number, and then each that follows. Returns the number of the first
+   * that gave any reply.
+   */
+  int sendFrom(int urlNumber, List<Write> writes) {
+    var next = new AtomicInteger(urlNumber);
+    var replied = new AtomicInteger(Integer.MAX_VALUE);
+    send(
+        writes,
+        _ -> {},
+        request -> {
+          int tried = next.getAndIncrement();
+          return target
+              .client()
+              .sendAsync(request, tried)
+              .thenApply(
+                  reply -> {
+                    replied.accumulateAndGet(tried, Math::min);
+                    return reply;
+                  });
+        });
+    return replied.get();
+  }
+
+  private void send(List<Write> writes, Consumer<String> failed, Route route) {
     long start = System.nanoTime();
-    for (var left = sendOnce(writes, failed); !left.isEmpty(); left = sendOnce(left, failed)) {
+    for (var left = sendOnce(writes, failed, route);
+        !left.isEmpty();
+        left = sendOnce(left, failed, route)) {
       if (Waits.secondsSince(start) > PATIENCE_SECONDS) {
         throw new CommandException("Writes went unacknowledged for " + PATIENCE_SECONDS + " s.");
       }
@@ -40,11 +76,11 @@ record VersionedSender(Target target, Corpus corpus, Trouble trouble) {
   }
 
   /** Returns the writes that are still to be acknowledged. */
-  private List<Write> sendOnce(List<Write> writes, Consumer<String> failed) {
+  private List<Write> sendOnce(List<Write> writes, Consumer<String> failed, Route route) {
     var request = Request.ndjson(target.path("/_bulk"), lines(writes));
     Response reply;
     try {
-      reply = target.client().sendAsync(request).join();
+      reply = route.send(request).join();
     } catch (CompletionException noReply) {
       writes.forEach(_ -> failed.accept("no reply"));
       return writes;

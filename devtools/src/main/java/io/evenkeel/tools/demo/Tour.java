@@ -45,7 +45,8 @@ record Tour(Target target, Corpus corpus, int servers, Page page) {
     page.heading("Loading made-up job listings");
     target.create(servers, 2);
     CorpusLoader.Loaded loaded =
-        new CorpusLoader(target, corpus, Part.WHOLE, LOAD_CONNECTIONS).load(_ -> {});
+        new CorpusLoader(target, corpus, Part.WHOLE, LOAD_CONNECTIONS, CorpusLoader.BATCH)
+            .load(_ -> {});
     page.say(
         "%,d listings of about %d words in %.0f s, each on disk before it was acknowledged.",
         loaded.listings(), corpus.author().words(), loaded.seconds());

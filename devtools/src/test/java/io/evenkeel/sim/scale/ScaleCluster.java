@@ -257,7 +257,7 @@ final class ScaleCluster {
                 remote,
                 store,
                 headroom,
-                ReplicationParts.Limits.DEFAULT,
+                ReplicationParts.Limits.of((int) settings.cores, Long.MAX_VALUE),
                 Path.of(System.getProperty("java.io.tmpdir"))),
             new ServerWiring.Index(
                 index,

@@ -80,7 +80,8 @@ class BenchIT {
 
   @Test
   void partsShareTheWorkAndTheirResultsAddUp() throws IOException {
-    Result loaded = bench("--load-only --part 0/2").merge(bench("--load-only --part 1/2"));
+    Result loaded =
+        bench("--load-only --part 0/2").merge(bench("--load-only --part 1/2 --load-bulk 300"));
     assertThat(loaded.load().listings()).isEqualTo(2_000);
     assertThat(count("")).isEqualTo(2_000);
 

@@ -60,11 +60,12 @@ final class ActiveParts {
   }
 
   // Bulks are weighed in bytes, and small requests are counted.
-  private final Lane bulks = new Lane(512 << 10, 1 << 20);
+  private final Lane bulks;
   private final Lane small = new Lane(16, 128);
   private long acknowledgedNanos;
 
-  ActiveParts(long nowNanos) {
+  ActiveParts(long usualBulkBytes, long nowNanos) {
+    bulks = new Lane(usualBulkBytes, 2 * usualBulkBytes);
     acknowledgedNanos = nowNanos - STALLED;
   }
 

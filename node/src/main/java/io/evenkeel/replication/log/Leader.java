@@ -99,7 +99,7 @@ public final class Leader implements Leading {
     log = member.log();
 
     reassuredNanos = host.now();
-    workload = new ActiveParts(host.now());
+    workload = new ActiveParts(host.parts.limits().activeBulkBytes(), host.now());
     clockOffset = log.lastMarks().clockNanos() - log.lastTakenNanos();
     trail.handTo(footprints, clockOffset);
     barriers = new Barriers(clockNanos());

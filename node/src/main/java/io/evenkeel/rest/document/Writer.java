@@ -31,14 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out one request's actions, with the same result as one after another. It blocks. */
 final class Writer {
-  /** A large bulk goes in slices, so that its copies and word lists never all exist at once. */
-  private static final int SLICE_BYTES = 4 << 20;
-
-  private static final int SLICE_ACTIONS = 5_000;
-
-  /** An update's size does not tell how large the listing that it reads is. */
-  private static final int UPDATE_BYTES = 8 << 10;
-
   /**
    * How much of a slice one thread checks. With a thread for every core, a new router spent most of
    * its time contending for the compiler's counters: see journal/cost-of-a-bulk.md.
@@ -104,18 +96,15 @@ final class Writer {
   /** Returns one outcome per action, in order. */
   List<ActionResult> apply(List<Action> actions, @Nullable SourceFilter shown) {
     var outcomes = new ArrayList<ActionResult>(actions.size());
-    long sliceBytes = 0;
+    var size = new SliceSize(memory, indexes.groupCount());
     for (Action action : actions) {
       slice.add(new PendingAction(action, shown));
-      sliceBytes += weight(action);
-      if (sliceBytes >= SLICE_BYTES
-          || slice.size() == SLICE_ACTIONS
-          || outcomes.size() + slice.size() == actions.size()) {
+      if (size.isFullWith(action) || outcomes.size() + slice.size() == actions.size()) {
         applySlice();
         slice.forEach(job -> outcomes.add(job.outcome()));
         setbacks.remember(slice);
         slice.clear();
-        sliceBytes = 0;
+        size.reset();
       }
     }
     return outcomes;
@@ -442,7 +431,7 @@ final class Writer {
 
   /** Returns the jobs from the start that are checked: all, unless they have very many words. */
   private List<PendingAction> checkSome(OpenIndex index, List<PendingAction> jobs) {
-    long bytes = jobs.stream().mapToLong(job -> weight(job.action())).sum();
+    long bytes = jobs.stream().mapToLong(job -> SliceSize.weight(job.action())).sum();
     int threads = wordy ? 1 : (int) Math.max(1, bytes / BYTES_PER_THREAD);
     int end =
         IntStream.range(0, threads)
@@ -467,10 +456,6 @@ final class Writer {
       extraBytes += job.extraBytes();
     }
     return jobs.size();
-  }
-
-  private static int weight(Action action) {
-    return action.body().length() + (action.type() == Action.Type.UPDATE ? UPDATE_BYTES : 0);
   }
 
   /**

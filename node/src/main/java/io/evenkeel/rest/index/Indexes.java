@@ -221,6 +221,10 @@ public final class Indexes {
     coordination.latest().join();
   }
 
+  public int groupCount() {
+    return coordination.map().groups().size();
+  }
+
   /** The group that holds the id, in every index. */
   public int groupOf(String id) {
     return coordination.map().groupOf(Hashes.of(id)).id();

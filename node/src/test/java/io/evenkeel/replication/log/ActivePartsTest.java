@@ -8,18 +8,21 @@ import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.ReplicationParts.Limits;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.store.RequestId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ActivePartsTest {
   private static final Part SINGLE = deletes(1, false);
   private static final Part BULK = deletes(100, true);
 
-  private final ActiveParts workload = new ActiveParts(0);
+  private ActiveParts workload = new ActiveParts(Limits.DEFAULT.activeBulkBytes(), 0);
 
   @Test
   void aLeaderThatFallsBehindBeginsLessUntilItHasCaughtUp() {
@@ -36,6 +39,14 @@ class ActivePartsTest {
   void bulksCrowdOutNoSmallRequest() {
     assertThat(fill(BULK)).hasSizeLessThan(10);
     assertThat(workload.obstacle(SINGLE, SECOND)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 896, 6", "6, 1408, 21", "6, 512, 6", "32, 4736, 41"})
+  void aLargerServerBeginsMoreBulksIfItsHeapAllows(int cores, long heapMebibytes, int bulks) {
+    workload = new ActiveParts(Limits.of(cores, heapMebibytes << 20).activeBulkBytes(), 0);
+
+    assertThat(fill(BULK)).hasSize(bulks);
   }
 
   /** Routers give up on a busy leader quickly, but outwait a failover. */

@@ -133,7 +133,7 @@ class WriterTest {
         : new WriteResult.Written(WriteResult.Effect.UPDATED, 1, 1, 1, 3);
   }
 
-  private static Action action(Action.Type type, String id, String body) {
+  static Action action(Action.Type type, String id, String body) {
     return new Action(type, "jobs", id, Condition.NONE, Bytes.of(body.getBytes(UTF_8)), 0);
   }
 }

@@ -1,0 +1,37 @@
+# A load of many large servers
+
+**Problem.** 400M listings are to go onto 288 servers of six cores, at 1,560 a second each. The machines are virtual, and their hosts take 10 to 64% of their time. Every bulk touches every server, so the slowest sets the pace.
+
+## Tiny parts
+
+A router cut every bulk into slices of 4 MiB, and each slice into a part for each group. With 1,152 groups a part has 1.5 listings, however large the bulk.
+Three warm servers with 24 groups, on four shared cores, were given bulks that make such parts. These are µs a listing, for all copies, without folds and compilers.
+
+| Listings a part | Store | Replication | Network | Word counts | Router |
+|--:|--:|--:|--:|--:|--:|
+| 1.8 | 235 | 115 | 83 | 124 | 134 |
+| 4 | 234 | 100 | 78 | 125 | 115 |
+| 10 | 212 | 80 | 64 | 110 | 103 |
+| 42 | 182 | 61 | 53 | 101 | 97 |
+
+A slice now grows by 4 MiB for each 64 groups, while the router's budget is under half full. `bench` has `--load-bulk` to fill it.
+Joining the parts of different requests would help clients with small bulks too, but a part has one request's permit, date and receipt. It was not built.
+
+## Too little under way
+
+A leader worked on 512 KiB of a group's bulks at once, which is 64 listings. On a slow member each stage's thread stalls in turn, and the others then run dry, so its cores were half idle while it held up the load.
+Six simulated servers of six cores, one 2.5 times as slow, stored these thousands of copies a second, in steps of 2 s after the first.
+
+| At work in a slow group | Parts of 9 | Parts of 1.8 | The slow server's cores, with parts of 9 |
+|---|---|---|--:|
+| 512 KiB | 10.0, 15.3, 11.3 | 10.4, 8.9, 15.5 | 3.3 |
+| 2 MiB | 18.5, 23.9, 17.9 | 17.2, 12.0, 17.5 | 3.9 |
+| 4 MiB | 19.2, 20.0, 18.4 | | 3.8 |
+
+The limit now grows with a server's cores and heap, and is 2 MiB at five or six. Servers of two keep theirs, which was chosen so that claims do not expire in an overload.
+A limit of one second's acknowledgements would size itself, but would keep small writes and claims waiting for that second.
+
+## A slow router
+
+`bench` gave the routers their bulks in turn, so all its connections came to wait at the slowest. Each connection now keeps to one router, and moves on when that gives no reply.
+Choosing the router with the fewest in flight does little where each client has fewer connections than there are routers, and draws every bulk to one that fails at once.
