@@ -53,6 +53,7 @@
 - A late write is superseded under a new leader too, where it got a 429.
 - An edit or a delete waits at most 2.5 s for one starved search index. The other members then cover for it.
 - A stalled upload to S3 is sent again.
+- A term count that ends just as its index is deleted no longer leaves the folder behind.
 - Searches no longer pause while placement reads the store for rare words that are high by chance. A trending word moves once a server has four standard deviations more of it than the mean.
 - A relay with few searches no longer waits 750 ms for a frozen server, seconds after a slow spell.
 - The last machine of three can declare the others' servers lost.

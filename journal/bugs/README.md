@@ -513,6 +513,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Partly fixed |
 | [Cold small servers are slow](k21-cold-small-servers.md) | Fixed |
+| [A deleted index left its folder until the next start](deleted-index-leaves-its-folder.md) | Fixed |
 | [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
 | [A write got a 429 because its group's leader changed while it waited](new-leader-refuses-late-writes.md) | Partly fixed |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |

@@ -17,6 +17,7 @@ import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ColdStandby;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.runtime.Parallel;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.store.Listing;
@@ -138,7 +139,8 @@ final class LocalIndex implements AutoCloseable {
 
   /** Deletes one index. The server's folder stays, since it may be a link or a mount point. */
   static void delete(Path serversFolder, Edition edition) throws IOException {
-    IOUtils.rm(folderOf(serversFolder, edition));
+    DurableFiles.deleteFolder(
+        folderOf(serversFolder, edition), serversFolder.resolve(edition.folderName() + ".spent"));
   }
 
   Edition edition() {

@@ -1,6 +1,7 @@
 package io.evenkeel.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.util.IOUtils;
 
 /**
  * Writes files that are whole or absent at every moment, and that outlast a power cut once the call
@@ -78,6 +80,17 @@ public final class DurableFiles {
     boolean deleted = Files.deleteIfExists(file);
     sync(requireNonNull(file.toAbsolutePath().getParent()));
     return deleted;
+  }
+
+  /**
+   * Deletes a folder, if there is one, by way of the name {@code spent}. So a crash leaves no part
+   * of it under its own name, and nobody can add a file to it meanwhile.
+   */
+  public static void deleteFolder(Path folder, Path spent) throws IOException {
+    IOUtils.rm(spent);
+    if (Files.exists(folder, NOFOLLOW_LINKS)) {
+      IOUtils.rm(Files.move(folder, spent));
+    }
   }
 
   /** Creates a folder and those above it. The attributes are for the folder alone. */

@@ -7,6 +7,7 @@ import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.rescue.Rescue;
+import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.SetAside;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -155,12 +155,9 @@ final class OldCopies implements AutoCloseable {
     }
   }
 
-  /** It is renamed first, so that a crash leaves no part of it to be opened. */
   private void delete(Path folder) throws IOException {
     requireNonNull(open.remove(folder)).store.close();
-    Path spent = folder.resolveSibling(PREFIX + "spent");
-    IOUtils.rm(spent);
-    IOUtils.rm(Files.move(folder, spent));
+    DurableFiles.deleteFolder(folder, folder.resolveSibling(PREFIX + "spent"));
   }
 
   @Override
