@@ -3,19 +3,23 @@ package io.evenkeel.statistics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.Hashes;
 import io.evenkeel.wire.MalformedException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** The part of some statistics that one search asks for, small enough for a client to carry. */
 public final class Extract {
   private static final Codec<TermCounts> CODEC = Codec.of(TermCounts.class);
+  private static final Codec<RareCounts> RARE_CODEC = Codec.of(RareCounts.class);
 
   private Extract() {}
 
@@ -24,12 +28,15 @@ public final class Extract {
     var asked = new Asked(whole, new TreeMap<>());
     parsing.accept(asked);
     Map<String, FieldCounts> fields = new TreeMap<>();
+    var rareKeys = new TreeSet<Long>();
     asked.byField.forEach(
         (field, terms) -> {
           var out = new ByteWriter();
           for (String term : terms) {
             if (whole.isPublished(field, term)) {
               FieldCounts.pack(out, term.getBytes(UTF_8), whole.docFreq(field, term));
+            } else {
+              rareKeys.add(KeyedCounts.key(Hashes.of(field), Hashes.of(term)));
             }
           }
           fields.put(
@@ -37,18 +44,25 @@ public final class Extract {
               new FieldCounts(
                   whole.docCount(field), whole.sumTotalTermFreq(field), out.toByteArray()));
         });
-    return CODEC.encode(new TermCounts(fields, whole.floor()));
+    byte[] spelled = CODEC.encode(new TermCounts(fields, whole.floor()));
+    RareCounts rare = whole.rareCountsOf(rareKeys);
+    return rare == null ? spelled : RARE_CODEC.encodeAfter(spelled, rare);
   }
 
   /** Throws a {@link MalformedException} for bytes that hold no possible counts. */
   public static Statistics read(byte[] packed) {
-    TermCounts counts = CODEC.decode(packed);
+    var in = new ByteReader(packed);
+    TermCounts counts = CODEC.read(in);
+    RareCounts rare =
+        in.remaining() == 0
+            ? null
+            : RARE_CODEC.decodeFrom(in.position(), packed, Integer.MAX_VALUE);
     for (FieldCounts field : counts.fields().values()) {
       checkCount(field.docCount());
       checkCount(field.sumTotalTermFreq());
       field.forEach((_, docFreq) -> checkCount(docFreq));
     }
-    return new Statistics(new Published(0, counts, 0));
+    return new Statistics(new Published(0, counts, 0, rare));
   }
 
   private static void checkCount(long count) {

@@ -26,7 +26,7 @@ sealed interface Fetch extends NodeRequest<Fetch.Found> {
   record Keep(Edition edition, Published published) implements Fetch {}
 
   /**
-   * The answer.
+   * The answer. Its version is abridged: see {@link Downloads}.
    *
    * @param none whether nothing came because there is no such version, and not because it is held
    */
@@ -34,7 +34,7 @@ sealed interface Fetch extends NodeRequest<Fetch.Found> {
     static final Found NONE = new Found(null, true);
 
     static Found of(@Nullable Published published) {
-      return new Found(published, published == null);
+      return published == null ? NONE : new Found(published.abridged(), false);
     }
 
     /** The newest version, or nothing if the asker holds it. */

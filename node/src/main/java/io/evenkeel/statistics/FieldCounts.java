@@ -4,6 +4,7 @@ import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
 
 /**
  * The counts of one field.
@@ -63,6 +64,12 @@ record FieldCounts(long docCount, long sumTotalTermFreq, byte[] terms) {
     }
     return new FieldCounts(
         docCount + other.docCount, sumTotalTermFreq + other.sumTotalTermFreq, out.toByteArray());
+  }
+
+  FieldCounts withCounts(ToLongFunction<byte[]> byTerm) {
+    var out = new ByteWriter(terms.length);
+    forEach((term, _) -> pack(out, term, byTerm.applyAsLong(term)));
+    return new FieldCounts(docCount, sumTotalTermFreq, out.toByteArray());
   }
 
   FieldCounts above(long floor) {

@@ -20,7 +20,7 @@ final class Mirror {
 
   private final Edition edition;
   private final Loop loop;
-  private final Calls calls;
+  private final Downloads downloads;
   private final Tree tree;
   private @Nullable CompletableFuture<Fetch.Found> next;
   private @Nullable Published held;
@@ -28,7 +28,7 @@ final class Mirror {
   Mirror(Edition edition, Loop loop, Calls calls, Tree tree) {
     this.edition = edition;
     this.loop = loop;
-    this.calls = calls;
+    downloads = new Downloads(edition, calls);
     this.tree = tree;
   }
 
@@ -39,6 +39,11 @@ final class Mirror {
     return next.thenApply(newest -> Fetch.Found.unless(routerHolds, newest.published()));
   }
 
+  /** The version that it last had from the root. */
+  @Nullable Published held() {
+    return held;
+  }
+
   private CompletableFuture<Fetch.Found> askRoot() {
     next = null;
     ServerInfo root = tree.root();
@@ -46,7 +51,7 @@ final class Mirror {
       return CompletableFuture.completedFuture(Fetch.Found.NONE);
     }
     Published known = held;
-    return calls
+    return downloads
         .call(
             root.address(),
             new Fetch.Newest(edition, known == null ? 0 : known.version(), false),

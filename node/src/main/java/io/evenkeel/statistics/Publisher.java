@@ -16,9 +16,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.tree.Question;
 import io.evenkeel.tree.Tree;
-import io.evenkeel.wire.Since;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -36,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,31 +66,6 @@ public final class Publisher {
     }
   }
 
-  /**
-   * Asks each server for the counts of its shares.
-   *
-   * @param mapVersion as of which all count, so that a listing that moves is counted once. A server
-   *     that cannot gives no answer. With 0, each counts what it has
-   */
-  record AskCounts(Edition edition, @Since(16) Long mapVersion) implements Question<TermCounts> {
-    AskCounts(Edition edition, Long mapVersion) {
-      this.edition = edition;
-      this.mapVersion = Objects.requireNonNullElse(mapVersion, 0L);
-    }
-
-    @Override
-    public boolean bulky() {
-      return true;
-    }
-
-    TermCounts count(ServedListings served, Limit limit) {
-      if (mapVersion != 0 && !served.whole()) {
-        throw ApiException.blocked("some shares cannot be counted as of that map");
-      }
-      return TermCounts.of(served.segments(), limit);
-    }
-  }
-
   /** What a server's publishers have in common. */
   private record Host(
       Loop loop,
@@ -100,6 +74,7 @@ public final class Publisher {
       MapSource maps,
       Keepers keepers,
       Sizes sizes,
+      Census census,
       Announcements announcements,
       ShapeCache<Optional<Set<Integer>>> owners,
       Path indexFolder) {}
@@ -111,13 +86,18 @@ public final class Publisher {
   private final MapSource maps;
   private final Keepers keepers;
   private final Sizes sizes;
+  private final Census census;
   private final Announcements announcements;
   private final Calls calls;
+  private final Downloads downloads;
   private final EditionVersions versions = new EditionVersions();
   private final VersionNumbers numbers;
 
   /** The version that each other keeper has been sent. */
   private final Map<Replica, Integer> shared = new HashMap<>();
+
+  /** The version that a root last handed this server. */
+  private int offered;
 
   private CompletableFuture<Void> lastReview = completedFuture(null);
   private final RecountSchedule recounts;
@@ -136,6 +116,8 @@ public final class Publisher {
     maps = host.maps;
     keepers = host.keepers;
     sizes = host.sizes;
+    census = host.census;
+    downloads = new Downloads(edition, calls);
     announcements = host.announcements;
     owners = host.owners;
     numbers =
@@ -189,20 +171,10 @@ public final class Publisher {
             maps,
             new Keepers(maps),
             new Sizes(loop, calls, tree, maps, own),
+            new Census(loop, tree, maps, index, counting),
             new Announcements(),
             new ShapeCache<>(Publisher::ownersIfAllServe),
             indexFolder);
-    Supplier<Limit> passedUp = () -> Limit.passedUp(maps.current().indexes().size());
-    tree.register(
-        AskCounts.class,
-        counting,
-        ask ->
-            mapFor(ask, host)
-                .thenApplyAsync(
-                    asOf ->
-                        index.read(ask.edition, asOf, served -> ask.count(served, passedUp.get())),
-                    counting),
-        (some, more) -> some.plus(more, passedUp.get()));
     var byEdition = new LinkedHashMap<Edition, Publisher>();
     Supplier<Map<Edition, Publisher>> current =
         () -> {
@@ -227,6 +199,14 @@ public final class Publisher {
           Publisher publisher = current.get().get(fetch.edition());
           return publisher == null ? completedFuture(Fetch.Found.NONE) : publisher.fetch(fetch);
         });
+    calls.serve(
+        Downloads.AskPart.class,
+        loop,
+        ask ->
+            completedFuture(
+                Optional.ofNullable(current.get().get(ask.edition()))
+                    .flatMap(publisher -> publisher.part(ask))
+                    .orElseThrow(() -> ApiException.blocked("those counts are no longer kept"))));
     host.announcements.serve(loop, calls, () -> newestOf(byEdition.values()));
     loop.every(
         Sizes.PERIOD,
@@ -234,23 +214,6 @@ public final class Publisher {
           boolean polling = host.sizes.tick();
           current.get().values().forEach(each -> each.tick(polling));
         });
-  }
-
-  private static CompletableFuture<ClusterMap> mapFor(AskCounts ask, Host host) {
-    long version = ask.mapVersion;
-    if (version == 0) {
-      return completedFuture(host.maps.current());
-    }
-    ServerInfo root = host.tree.root();
-    if (root != null) {
-      host.maps.heard(root.address(), version);
-    }
-    return host.maps
-        .atLeast(version)
-        .thenApply(
-            _ ->
-                Optional.ofNullable(host.maps.at(version))
-                    .orElseThrow(() -> ApiException.blocked("that map is no longer kept")));
   }
 
   private static Announcements.Newest newestOf(Collection<Publisher> publishers) {
@@ -288,10 +251,7 @@ public final class Publisher {
   private CompletableFuture<Fetch.Found> fetch(Fetch fetch) {
     return switch (fetch) {
       case Fetch.Earlier(_, int version) -> completedFuture(Fetch.Found.of(versions.find(version)));
-      case Fetch.Keep(_, Published published) -> {
-        adopt(published);
-        yield completedFuture(newestUnless(published.version()));
-      }
+      case Fetch.Keep(_, Published published) -> takeOver(published);
       case Fetch.Newest(_, int held, boolean recount) when recount -> {
         // A review under way may have looked before the caller's writes were searchable.
         if (!askedReviewWaits) {
@@ -303,6 +263,30 @@ public final class Publisher {
       case Fetch.Poll(_, int held) -> mirror.poll(held);
       case Fetch.Newest newest -> completedFuture(newestUnless(newest.held()));
     };
+  }
+
+  /** As a keeper. A version that is overtaken during its download is dropped. */
+  private CompletableFuture<Fetch.Found> takeOver(Published published) {
+    offered = published.version();
+    ServerInfo root = tree.root();
+    return downloads
+        .whole(published, root == null ? calls.self() : root.address())
+        .thenApplyAsync(
+            whole -> {
+              if (offered == whole.version()) {
+                adopt(whole);
+              }
+              return newestUnless(whole.version());
+            },
+            loop);
+  }
+
+  private Optional<Downloads.Part> part(Downloads.AskPart ask) {
+    return Stream.concat(versions.all(), Stream.ofNullable(mirror.held()))
+        .flatMap(each -> Stream.ofNullable(each.rare()))
+        .filter(rare -> rare.digest() == ask.digest())
+        .findFirst()
+        .map(rare -> new Downloads.Part(rare.parts().get(ask.number())));
   }
 
   private Fetch.Found newestUnless(int held) {
@@ -321,6 +305,11 @@ public final class Publisher {
         .thenComposeAsync(
             poll -> {
               Size size = poll.sizes().get(edition);
+              Published newest = versions.newest();
+              if (newest != null && newest.lacksRareTerms() && census.countsRareTerms()) {
+                recounts.counted(Size.of(newest.listings())); // The feature level has risen since.
+                recounts.mayBeOld();
+              }
               boolean due =
                   size != null
                       && (recounts.isDue(
@@ -331,7 +320,7 @@ public final class Publisher {
                           || versions.newest() == null);
               settled = !due && size != null && size.equals(reviewed);
               reviewed = size;
-              return size != null && due ? recount(size, poll.missing()) : completedFuture(null);
+              return size != null && due ? recount(size, poll) : completedFuture(null);
             },
             loop);
   }
@@ -342,7 +331,7 @@ public final class Publisher {
         otherKeepers().stream()
             .map(
                 keeper ->
-                    calls
+                    downloads
                         .call(keeper.address(), new Fetch.Newest(edition, 0, false), SIZE_TIMEOUT)
                         .handleAsync(
                             (found, _) -> {
@@ -382,33 +371,43 @@ public final class Publisher {
     return Optional.of(owners);
   }
 
-  private CompletableFuture<Void> recount(Size size, List<Integer> silent) {
-    // A server that has not given its size would hold the count up for all of the longer time.
-    boolean anyIsSilent = sizes.anyIsSilent(silent);
+  private CompletableFuture<Void> recount(Size size, Sizes.Poll poll) {
     long startNanos = loop.nowNanos();
     ClusterMap asOf = maps.current();
-    boolean exact = isWhole(size, silent, asOf);
-    return tree.gather(
-            new AskCounts(edition, exact ? asOf.version() : 0),
-            anyIsSilent ? SIZE_TIMEOUT : COUNT_TIMEOUT)
+    boolean exact = isWhole(size, poll.missing(), asOf);
+    Predicate<List<Integer>> whole = missing -> exact && isWhole(size, missing, asOf);
+    Published last = versions.newest();
+    var order =
+        new Census.Order(
+            edition,
+            exact ? asOf.version() : 0,
+            // A server that has not given its size would hold the count up for all the longer time.
+            sizes.anyIsSilent(poll.missing()) ? SIZE_TIMEOUT : COUNT_TIMEOUT,
+            Limit.published(asOf.indexes().size()),
+            RareLimit.of(
+                size.listings(), poll.sizes().values().stream().map(Size::listings).toList()),
+            last != null && last.counts().floor() > 0,
+            missing ->
+                tree.succession().isMostlyHeard(missing)
+                    && (whole.test(missing)
+                        || recounts.hasOutgrown(size)
+                        || versions.newest() == null));
+    return census
+        .take(order)
         .thenAcceptAsync(
-            gathered -> {
+            taken -> {
               recounts.ended(startNanos, loop.nowNanos());
-              TermCounts counts = gathered.answer();
-              boolean whole = exact && isWhole(size, gathered.missing(), asOf);
-              if (counts != null
-                  && tree.succession().isMostlyHeard(gathered.missing())
-                  && (whole || recounts.hasOutgrown(size) || versions.newest() == null)) {
-                // A count that lacks a server is none of this size, so it is made again.
-                recounts.counted(whole ? size : Size.of(size.listings()));
-                Limit limit = Limit.published(maps.current().indexes().size());
-                TermCounts commonest = counts.commonest(limit);
-                int version = numbers.of(commonest, versions.newest(), loop.random());
-                keep(new Published(version, commonest, size.listings()));
-                share();
-              }
+              taken.ifPresent(result -> publish(result, size, whole.test(result.missing())));
             },
             loop);
+  }
+
+  private void publish(Census.Result result, Size size, boolean whole) {
+    // A count that lacks a server is none of this size, so it is made again.
+    recounts.counted(whole ? size : Size.of(size.listings()));
+    int version = numbers.of(result.counts(), result.rare(), versions.newest(), loop.random());
+    keep(new Published(version, result.counts(), size.listings(), result.rare()));
+    share();
   }
 
   private void adopt(Published published) {
@@ -431,7 +430,7 @@ public final class Publisher {
       if (newest != null
           && !Objects.equals(shared.put(keeper.replica(), newest.version()), newest.version())) {
         calls
-            .call(keeper.address(), new Fetch.Keep(edition, newest), SIZE_TIMEOUT)
+            .call(keeper.address(), new Fetch.Keep(edition, newest.abridged()), SIZE_TIMEOUT)
             .whenCompleteAsync(
                 (found, _) -> {
                   if (found == null || found.none()) {

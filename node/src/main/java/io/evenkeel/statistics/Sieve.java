@@ -3,6 +3,7 @@ package io.evenkeel.statistics;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.MergedTerms;
 import io.evenkeel.wire.ByteWriter;
+import io.evenkeel.wire.Hashes;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +14,13 @@ import org.apache.lucene.util.BytesRef;
  * {@link TermCounts#commonest}, but it never holds more than twice what that may keep.
  */
 final class Sieve {
+  /** Hears of every term, kept or not. The term is valid only during the call. */
+  interface Witness {
+    Witness NONE = (_, _, _) -> {};
+
+    void term(long fieldHash, BytesRef term, int listings);
+  }
+
   private static final int MAX_TERM_BYTES = 256;
 
   private final List<LiveSegment> segments;
@@ -31,9 +39,16 @@ final class Sieve {
     this.limit = limit;
   }
 
-  void count(String field) {
+  void count(String field, Witness witness) {
+    long fieldHash = Hashes.of(field);
     MergedTerms.Sums sums =
-        MergedTerms.visit(segments, field, (term, listings) -> add(field, term, listings));
+        MergedTerms.visit(
+            segments,
+            field,
+            (term, listings) -> {
+              witness.term(fieldHash, term, listings);
+              add(field, term, listings);
+            });
     if (sums.listings() > 0) {
       fields.put(field, new FieldCounts(sums.listings(), sums.tokens(), open.toByteArray()));
     }

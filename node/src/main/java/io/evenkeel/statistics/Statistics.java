@@ -11,6 +11,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
 
 /** One published version of the counts, unpacked for a router's parser. */
 public final class Statistics implements TermStatistics {
@@ -29,27 +31,38 @@ public final class Statistics implements TermStatistics {
    * Terms are known by their hashes. As strings they would be most of the objects that a router's
    * collector has to copy and mark, and finding one would miss the cache five times.
    */
-  private record Field(FieldCounts counts, LongLongHashMap docFreqs) {}
+  private record Field(long hash, FieldCounts counts, LongLongHashMap docFreqs) {}
 
   private static final Field UNKNOWN =
-      new Field(new FieldCounts(0, 0, new byte[0]), new LongLongHashMap());
+      new Field(0, new FieldCounts(0, 0, new byte[0]), new LongLongHashMap());
 
   private final int version;
   private final long floor;
+  private final @Nullable RareCounts rare;
+  private final @Nullable RareLookup rareLookup;
+
+  /** The count of a term that has none of its own. */
+  private final long sharedCount;
+
   private long digest;
   private final Map<String, Field> fields = new HashMap<>();
 
   Statistics(Published published) {
     version = published.version();
     floor = published.counts().floor();
-    digest = floor;
+    rare = published.rare();
+    rareLookup = rare == null ? null : new RareLookup(rare);
+    // A weight goes by the logarithm of the count and a half. This one is halfway to the floor's.
+    sharedCount =
+        Math.max(1, rare == null ? floor / 2 : (long) Math.sqrt(1.5 * (rare.floor() + 0.5)));
+    digest = floor + (rare == null ? 0 : rare.digest());
     published.counts().fields().forEach(this::unpack);
   }
 
   private void unpack(String name, FieldCounts counts) {
     var docFreqs = new LongLongHashMap();
     counts.forEach((term, docFreq) -> docFreqs.put(Hashes.of(term, 0, term.length), docFreq));
-    fields.put(name, new Field(counts, docFreqs));
+    fields.put(name, new Field(Hashes.of(name), counts, docFreqs));
     long terms = Hashes.of(counts.terms(), 0, counts.terms().length);
     digest +=
         Hashes.of(List.of(name, counts.docCount(), counts.sumTotalTermFreq(), terms).toString());
@@ -83,8 +96,12 @@ public final class Statistics implements TermStatistics {
   @Override
   public long docFreq(String field, String term) {
     Field known = fields.getOrDefault(field, UNKNOWN);
-    return known.docFreqs.getOrDefault(
-        Hashes.of(term), Math.min(Math.max(1, floor / 2), known.counts.docCount()));
+    long hash = Hashes.of(term);
+    long count = known.docFreqs.get(hash);
+    if (count == 0 && rareLookup != null) {
+      count = rareLookup.count(KeyedCounts.key(known.hash, hash));
+    }
+    return count != 0 ? count : Math.min(sharedCount, known.counts.docCount());
   }
 
   @Override
@@ -104,6 +121,21 @@ public final class Statistics implements TermStatistics {
 
   long floor() {
     return floor;
+  }
+
+  /** The rare counts that those {@linkplain KeyedCounts#key keys} have, if it has any at all. */
+  @Nullable RareCounts rareCountsOf(SortedSet<Long> keys) {
+    if (rare == null || rareLookup == null) {
+      return null;
+    }
+    var packer = new KeyedCounts.Packer();
+    for (long key : keys) {
+      long count = rareLookup.count(key);
+      if (count != 0) {
+        packer.add(key, count);
+      }
+    }
+    return RareCounts.of(rare.floor(), List.of(packer.packed()));
   }
 
   boolean isPublished(String field, String term) {

@@ -40,6 +40,7 @@ public final class StatisticsClient {
   private final Edition edition;
   private final Loop loop;
   private final Calls calls;
+  private final Downloads downloads;
   private final MapSource maps;
   private final Keepers keepers;
   private final Executor unpacking;
@@ -64,6 +65,7 @@ public final class StatisticsClient {
     this.keepers = keepers;
     this.unpacking = unpacking;
     this.calls = calls;
+    downloads = new Downloads(edition, calls);
     this.loop = loop;
     fetch();
   }
@@ -123,7 +125,7 @@ public final class StatisticsClient {
               ApiException.unanswered(
                   "no server has given the term statistics of the page before"));
     }
-    return calls
+    return downloads
         .call(left.getFirst().address(), request, TIMEOUT)
         .exceptionally(_ -> null)
         .thenComposeAsync(
@@ -184,7 +186,7 @@ public final class StatisticsClient {
     var direct = new Fetch.Newest(edition, held, false);
     return mirror == null
         ? askRoot(direct)
-        : calls
+        : downloads
             .call(mirror, new Fetch.Poll(edition, held), TIMEOUT)
             .exceptionallyCompose(_ -> askRoot(direct));
   }
@@ -224,7 +226,7 @@ public final class StatisticsClient {
       List<ServerInfo> left, Fetch.Newest request) {
     return left.isEmpty()
         ? completedFuture(Fetch.Found.NONE)
-        : calls
+        : downloads
             .call(left.getFirst().address(), request, TIMEOUT)
             .exceptionallyCompose(
                 _ ->

@@ -1,13 +1,16 @@
 package io.evenkeel.statistics;
 
 import com.carrotsearch.hppc.LongLongHashMap;
+import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The term counts of some servers.
@@ -17,13 +20,17 @@ import java.util.TreeMap;
 record TermCounts(Map<String, FieldCounts> fields, long floor) {
   /** The counts of the live slots, so they are the same however the segments are folded. */
   static TermCounts of(List<LiveSegment> listings, Limit limit) {
+    return of(listings, limit, Sieve.Witness.NONE);
+  }
+
+  static TermCounts of(List<LiveSegment> listings, Limit limit, Sieve.Witness witness) {
     List<LiveSegment> segments = Children.withAllWithin(listings);
     var sieve = new Sieve(segments, limit);
     segments.stream()
         .flatMap(live -> live.segment().termFields().keySet().stream())
         .distinct()
         .filter(field -> !field.equals(LuceneLayout.ID))
-        .forEach(sieve::count);
+        .forEach(field -> sieve.count(field, witness));
     return sieve.result();
   }
 
@@ -56,6 +63,25 @@ record TermCounts(Map<String, FieldCounts> fields, long floor) {
       }
     }
     return this;
+  }
+
+  /** Gives each term's {@linkplain KeyedCounts#key key} and count. */
+  void forEachKey(LongLongProcedure action) {
+    fields.forEach(
+        (field, counts) -> counts.forEach((term, count) -> action.apply(key(field, term), count)));
+  }
+
+  /** The same terms, each with the count that is given for its key. */
+  TermCounts withCounts(LongUnaryOperator byKey) {
+    Map<String, FieldCounts> changed = new TreeMap<>();
+    fields.forEach(
+        (field, counts) ->
+            changed.put(field, counts.withCounts(term -> byKey.applyAsLong(key(field, term)))));
+    return new TermCounts(changed, floor);
+  }
+
+  private static long key(String field, byte[] term) {
+    return KeyedCounts.key(Hashes.of(field), Hashes.of(term, 0, term.length));
   }
 
   private TermCounts above(long cut) {

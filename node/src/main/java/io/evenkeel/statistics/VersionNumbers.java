@@ -4,12 +4,14 @@ import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import io.evenkeel.wire.MalformedException;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,15 +61,19 @@ final class VersionNumbers {
   void note(Published newest) {
     newestNoted = newest.version();
     byte[] counts = CODEC.encode(newest.counts());
-    try (var out = Files.newOutputStream(file, StandardOpenOption.CREATE)) {
+    try (var out = new DataOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE))) {
       out.write(
           ByteBuffer.allocate(HEAD_BYTES)
-              .putLong(digest(counts, newest.version()))
+              .putLong(digest(counts, newest.rare(), newest.version()))
               .putInt(newest.version())
               .putLong(newest.listings())
               .putInt(counts.length)
               .array());
       out.write(counts);
+      RareCounts rare = newest.rare();
+      if (rare != null) {
+        write(rare, out);
+      }
     } catch (IOException _) {
       // The disk is full, or the index's folder is not there.
     }
@@ -80,16 +86,39 @@ final class VersionNumbers {
       int version = in.readInt();
       long listings = in.readLong();
       byte[] counts = in.readNBytes(Math.max(0, in.readInt()));
-      return digest == digest(counts, version)
-          ? new Published(version, CODEC.decode(counts), listings)
+      RareCounts rare = digest == digest(counts, null, version) ? null : readRare(in);
+      return digest == digest(counts, rare, version)
+          ? new Published(version, CODEC.decode(counts), listings, rare)
           : null;
     } catch (IOException | MalformedException _) {
       return null;
     }
   }
 
-  private static long digest(byte[] counts, int version) {
-    return Hashes.of(counts, 0, counts.length) + version;
+  private static void write(RareCounts rare, DataOutputStream out) throws IOException {
+    out.writeLong(rare.floor());
+    out.writeInt(rare.partCount());
+    for (byte[] part : rare.parts()) {
+      out.writeInt(part.length);
+      out.write(part);
+    }
+  }
+
+  private static RareCounts readRare(DataInputStream in) throws IOException {
+    long floor = in.readLong();
+    List<byte[]> parts = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      parts.add(in.readNBytes(Math.max(0, in.readInt())));
+    }
+    return RareCounts.of(floor, parts);
+  }
+
+  private static long digest(TermCounts counts, @Nullable RareCounts rare, int version) {
+    return digest(CODEC.encode(counts), rare, version);
+  }
+
+  private static long digest(byte[] counts, @Nullable RareCounts rare, int version) {
+    return Hashes.of(counts, 0, counts.length) + (rare == null ? 0 : rare.digest()) + version;
   }
 
   private static int leap(RandomGenerator random) {
@@ -97,16 +126,20 @@ final class VersionNumbers {
   }
 
   /** The number of the counts that follow those. It stays the same if they do. */
-  int of(TermCounts counts, @Nullable Published newest, RandomGenerator random) {
+  int of(
+      TermCounts counts,
+      @Nullable RareCounts rare,
+      @Nullable Published newest,
+      RandomGenerator random) {
     int last = newest == null ? noted : newest.version();
     if (last == 0) {
       int before = earlier == null ? 0 : earlier.newestNoted;
       lastGiven =
           1 + (before == 0 ? random.nextInt(ALL) : (before + EDITION_LEAP + leap(random)) % ALL);
     } else if (newest != null
-        && Arrays.equals(CODEC.encode(counts), CODEC.encode(newest.counts()))) {
+        && digest(counts, rare, last) == digest(newest.counts(), newest.rare(), last)) {
       return last;
-    } else if (noted != 0 && digest(CODEC.encode(counts), noted) == notedDigest) {
+    } else if (noted != 0 && digest(counts, rare, noted) == notedDigest) {
       return noted;
     } else {
       // Two servers that both take themselves for the root leap differently.

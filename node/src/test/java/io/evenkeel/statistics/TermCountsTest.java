@@ -75,7 +75,7 @@ class TermCountsTest {
                 .collect(joining(" ")));
     for (Limit limit : List.of(new Limit(1, 32), new Limit(100, 3200), new Limit(500, 900))) {
       var sieve = new Sieve(SmallIndex.ofTitles(titles), limit);
-      sieve.count("title");
+      sieve.count("title", Sieve.Witness.NONE);
 
       assertThat(bytes(sieve.result())).isEqualTo(bytes(count(titles).commonest(limit)));
     }
