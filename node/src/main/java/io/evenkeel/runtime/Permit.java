@@ -31,14 +31,19 @@ public interface Permit {
     };
   }
 
-  /** Blocks while it is suspended, and throws a 503 if it has ended. */
+  /**
+   * Blocks while it is suspended, and throws a 503 if it has ended. It looks ever more seldom: a
+   * node that is short of CPU suspends hundreds of requests, whose looks would keep it so.
+   */
   default void require() {
+    long pauseMillis = 10;
     for (State now = state(); now != State.HOLDS; now = state()) {
       if (now == State.ENDED) {
         throw ApiException.unanswered(
             "the request stopped, since its client has hung up or this router was cut off or is stopping");
       }
-      Platform.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+      Platform.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
+      pauseMillis = Math.min(pauseMillis * 3 / 2, 200);
     }
   }
 }
