@@ -7,9 +7,13 @@ import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
 import io.evenkeel.tools.client.Terminal;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,6 +59,7 @@ final class StatusCommand implements Runnable {
       status.path("problems").forEach(problem -> System.out.println("  - " + problem.asText()));
       System.out.println("Index:   " + index(status));
       System.out.println("Balance: " + balance(client.send(Request.get("/_evenkeel/balance"))));
+      showReleases(status);
       showTraffic(status.path("history"));
       System.out.println();
       for (JsonNode each : status.path("coordinators")) {
@@ -62,6 +67,35 @@ final class StatusCommand implements Runnable {
       }
       showServers(status.path("servers").valueStream().sorted(BY_NAME).toList());
       showSlowSearches(client.send(Request.get("/_evenkeel/slow")));
+    }
+  }
+
+  /** While several run, it names the nodes on each, unless they are many. */
+  private void showReleases(JsonNode status) {
+    Map<String, List<String>> nodes = new TreeMap<>();
+    Stream.of("coordinators", "routers", "servers")
+        .flatMap(role -> status.path(role).valueStream())
+        .filter(node -> node.hasNonNull("release"))
+        .forEach(
+            node ->
+                nodes
+                    .computeIfAbsent(node.get("release").asText(), _ -> new ArrayList<>())
+                    .add(
+                        node.path("name")
+                            .asText("the router at " + node.path("address").asText())));
+    System.out.printf(
+        "Release: %s; feature level %d%n",
+        nodes.isEmpty() ? "unknown" : String.join(" and ", nodes.keySet()),
+        status.path("feature_level").asInt());
+    if (nodes.size() > 1) {
+      nodes.forEach(
+          (release, names) ->
+              System.out.printf(
+                  "  - %s: %s%n",
+                  release,
+                  all || names.size() <= SERVERS_SHOWN
+                      ? String.join(", ", names)
+                      : "%,d nodes".formatted(names.size())));
     }
   }
 
@@ -121,7 +155,8 @@ final class StatusCommand implements Runnable {
             "STALLED",
             "DISK FREE",
             "VECTORS",
-            "HUGE PAGES");
+            "HUGE PAGES",
+            "RELEASE");
     for (JsonNode server : shown) {
       table.add(
           server.path("name").asText(),
@@ -137,7 +172,8 @@ final class StatusCommand implements Runnable {
           figure(server, "stalled_share", "%.0f%%", 100),
           figure(server, "disk_free_bytes", "%.1f GiB", 1.0 / (1 << 30)),
           figure(server, "vector_bits", "%.0f bits", 1),
-          figure(server, "huge_page_share", "%.0f%%", 100));
+          figure(server, "huge_page_share", "%.0f%%", 100),
+          server.path("release").asText("?"));
     }
     System.out.print("\n" + table);
     if (shown.size() < servers.size()) {

@@ -9,8 +9,11 @@ import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.local.NodeFolder;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +27,7 @@ class VitalsIT {
     try (var cluster = TestCluster.start(4, 2)) {
       cluster.send("PUT", "/jobs/_doc/1?refresh", "{\"title\":\"nurse\"}").orThrow();
       findTheSlowSearch(cluster);
+      findEachNodesRelease(cluster);
       findTheStutteringServer(cluster);
 
       for (String node : new String[] {"coordinator-0", "coordinator-1", "server-3"}) {
@@ -53,6 +57,17 @@ class VitalsIT {
         });
     assertThat(status(cluster)).containsPattern("costly .*urs");
     assertThat(read(router)).containsPattern("Slow search.*\"costly\":true.*wildcard");
+  }
+
+  private static void findEachNodesRelease(TestCluster cluster) {
+    String release =
+        cluster.send("GET", "/", "").orThrow().json().at("/version/build_hash").asText();
+    List<String> nine = Collections.nCopies(3 + 4 + 2, release);
+    Supplier<List<String>> shown =
+        () -> cluster.send("GET", "/_evenkeel/status", "").json().findValuesAsText("release");
+    Wait.until(LIMIT, () -> shown.get().equals(nine));
+    assertThat(shown.get()).isEqualTo(nine);
+    assertThat(status(cluster)).contains("Release: " + release + "; feature level");
   }
 
   private static void findTheStutteringServer(TestCluster cluster) throws Exception {

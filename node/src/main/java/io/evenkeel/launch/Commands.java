@@ -1,5 +1,6 @@
 package io.evenkeel.launch;
 
+import io.evenkeel.runtime.Release;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -108,8 +109,7 @@ public final class Commands {
   static final class Version implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Commands.class.getPackage().getImplementationVersion();
-      return new String[] {"Evenkeel " + Objects.requireNonNullElse(version, "(not packaged)")};
+      return new String[] {"Evenkeel " + Release.NAME};
     }
   }
 }

@@ -17,6 +17,7 @@ import io.evenkeel.rest.cluster.Cat;
 import io.evenkeel.rest.cluster.ClusterHealth;
 import io.evenkeel.rest.cluster.ClusterMetrics;
 import io.evenkeel.rest.cluster.Monitoring;
+import io.evenkeel.rest.cluster.NodeReleases;
 import io.evenkeel.rest.cluster.NodeStats;
 import io.evenkeel.rest.cluster.Operations;
 import io.evenkeel.rest.cluster.RootEndpoint;
@@ -181,7 +182,15 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                 indexes.templates().routes(),
                 new ClusterHealth(coordination, indexes).routes(),
                 new Cat(coordination, searcher).routes(),
-                new Status(name, coordination, coordinators, balance, vitals, searches, writes)
+                new Status(
+                        name,
+                        coordination,
+                        coordinators,
+                        balance,
+                        vitals,
+                        new NodeReleases(calls, cluster.coordinators(), wiring.routers()),
+                        searches,
+                        writes)
                     .routes(),
                 new Balances(balance, indexes).routes(),
                 new NodeStats(self, searcher, vitals, balance).routes(),

@@ -3,8 +3,10 @@ package io.evenkeel.runtime;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
+import io.evenkeel.wire.Since;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The level of the protocol that one node speaks, so that two releases can share a cluster. The
@@ -26,7 +28,7 @@ public final class FeatureLevel {
   /** Every node answers this. */
   public record AskSupported() implements NodeRequest<Supported> {}
 
-  public record Supported(int newest) {}
+  public record Supported(int newest, @Since(17) @Nullable String release) {}
 
   /** Stands for a frame of a level that this node no longer reads. It is never sent. */
   record Outdated() implements Message {}
@@ -54,7 +56,7 @@ public final class FeatureLevel {
    * read, and would otherwise never get the reply that raises it.
    */
   static void serve(Network network, Calls calls) {
-    var supported = new Supported(network.level().newest());
+    var supported = new Supported(network.level().newest(), Release.NAME);
     calls.serve(
         AskSupported.class, Runnable::run, _ -> CompletableFuture.completedFuture(supported));
     network.listen(Outdated.class, Runnable::run, (from, _) -> network.send(from, new Notice()));

@@ -95,7 +95,7 @@ class LevelRaiserTest {
         .serve(
             FeatureLevel.AskSupported.class,
             node,
-            _ -> completedFuture(new FeatureLevel.Supported(newest)));
+            _ -> completedFuture(new FeatureLevel.Supported(newest, null)));
   }
 
   private static ServerInfo server(int id, ServerInfo.State state) {

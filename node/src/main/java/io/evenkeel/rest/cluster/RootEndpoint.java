@@ -6,8 +6,8 @@ import io.evenkeel.http.Json;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.runtime.Release;
 import java.util.List;
-import java.util.Objects;
 import org.apache.lucene.util.Version;
 
 /** {@code GET /}. Clients read the version of the API from it, so that is OpenSearch's. */
@@ -19,9 +19,6 @@ public final class RootEndpoint {
   private RootEndpoint() {}
 
   public static List<Route> routes(ClusterConfig cluster, String routerName) {
-    String release =
-        Objects.requireNonNullElse(
-            RootEndpoint.class.getPackage().getImplementationVersion(), "unreleased");
     ObjectNode root =
         Json.object()
             .put("name", routerName)
@@ -31,13 +28,13 @@ public final class RootEndpoint {
         .put("distribution", "opensearch")
         .put("number", API_VERSION)
         .put("build_type", "evenkeel")
-        .put("build_hash", release)
+        .put("build_hash", Release.NAME)
         .put("build_date", "unknown")
         .put("build_snapshot", false)
         .put("lucene_version", Version.LATEST.toString())
         .put("minimum_wire_compatibility_version", API_VERSION)
         .put("minimum_index_compatibility_version", API_VERSION);
-    root.put("tagline", "Evenkeel " + release + ", which speaks part of OpenSearch's API");
+    root.put("tagline", "Evenkeel " + Release.NAME + ", which speaks part of OpenSearch's API");
     return List.of(Route.immediate("info", Role.READ, _ -> RestResponse.ok(root)).on("GET", "/"));
   }
 }

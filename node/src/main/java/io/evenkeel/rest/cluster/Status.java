@@ -7,6 +7,7 @@ import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.RemoteCoordinators;
@@ -20,6 +21,8 @@ import io.evenkeel.vitals.VitalsClient.Overview;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /_evenkeel/status}, for the {@code status} command and the status page. */
@@ -29,6 +32,7 @@ public record Status(
     RemoteCoordinators coordinators,
     BalanceClient balance,
     VitalsClient vitals,
+    NodeReleases releases,
     Traffic searches,
     Traffic writes) {
   public List<Route> routes() {
@@ -45,6 +49,7 @@ public record Status(
 
   private ObjectNode status() {
     var standings = coordinators.standings();
+    var found = releases.find(coordination.map());
     var asked = vitals.overview();
     long uncounted = CopyCounts.uncountedShares(coordination.map());
     Map<String, Integer> listings = balance.listings().join();
@@ -77,13 +82,23 @@ public record Status(
         .put("whole", health.wholeGroups())
         .put("unwritable", health.unwritableGroups())
         .put("unreadable", health.unreadableGroups());
+    NodeReleases.Found running = found.join();
     status
         .putArray("servers")
         .addAll(
             ServerRow.all(map).stream()
-                .map(row -> describe(row, listings.get(row.server().name()), overview))
+                .map(
+                    row ->
+                        describe(row, listings.get(row.server().name()), overview)
+                            .put(
+                                "release",
+                                running
+                                    .servers()
+                                    .getOrDefault(row.server().id(), Optional.empty())
+                                    .orElse(null)))
                 .toList());
-    status.putPOJO("coordinators", standings.join());
+    putCoordinators(status.putArray("coordinators"), standings.join(), running);
+    putRouters(status.putArray("routers"), running);
     putTraffic(status, "searches", "search", searches);
     putTraffic(status, "writes", "write", writes);
     ArrayNode history = status.putArray("history");
@@ -94,6 +109,22 @@ public record Status(
       putLoad(step.putObject("writes"), sample.writes());
     }
     return status;
+  }
+
+  private static void putCoordinators(
+      ArrayNode json, List<Standing> standings, NodeReleases.Found running) {
+    for (int i = 0; i < standings.size(); i++) {
+      ObjectNode standing = Json.MAPPER.valueToTree(standings.get(i));
+      json.add(standing.put("release", running.coordinators().get(i).orElse(null)));
+    }
+  }
+
+  private static void putRouters(ArrayNode json, NodeReleases.Found running) {
+    var byAddress = new TreeMap<String, Optional<String>>();
+    running.routers().forEach((address, release) -> byAddress.put(address.toString(), release));
+    byAddress.forEach(
+        (address, release) ->
+            json.addObject().put("address", address).put("release", release.orElse(null)));
   }
 
   private static void putLoad(ObjectNode json, Sample.Load load) {

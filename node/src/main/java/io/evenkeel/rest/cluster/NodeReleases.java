@@ -1,0 +1,93 @@
+package io.evenkeel.rest.cluster;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.FeatureLevel;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.Release;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Finds which release each node runs, with a question that those of the last release answer too.
+ * There may be thousands of servers, so each is asked once for a run and a feature level.
+ * Thread-safe.
+ */
+public final class NodeReleases {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private record Told(long bootId, int level, String release) {}
+
+  private final Calls calls;
+  private final List<Address> coordinators;
+  private final Supplier<? extends Collection<Address>> routers;
+  private final Map<Integer, Told> servers = new ConcurrentHashMap<>();
+
+  /** The coordinators are in the order of their numbers. */
+  public NodeReleases(
+      Calls calls, List<Address> coordinators, Supplier<? extends Collection<Address>> routers) {
+    this.calls = calls;
+    this.coordinators = coordinators;
+    this.routers = routers;
+  }
+
+  /** A node that is down or does not answer is empty. */
+  record Found(
+      Map<Integer, Optional<String>> servers,
+      List<Optional<String>> coordinators,
+      Map<Address, Optional<String>> routers) {}
+
+  CompletableFuture<Found> find(ClusterMap map) {
+    List<Address> running = List.copyOf(routers.get());
+    var ofServers =
+        Futures.all(map.servers().stream().map(each -> ask(each, map.featureLevel())).toList());
+    var ofCoordinators = Futures.all(coordinators.stream().map(this::ask).toList());
+    var ofRouters = Futures.all(running.stream().map(this::ask).toList());
+    return CompletableFuture.allOf(ofServers, ofCoordinators, ofRouters)
+        .thenApply(
+            _ ->
+                new Found(
+                    byKey(map.servers().stream().map(ServerInfo::id).toList(), ofServers.join()),
+                    ofCoordinators.join(),
+                    byKey(running, ofRouters.join())));
+  }
+
+  private static <K, V> Map<K, V> byKey(List<K> keys, List<V> values) {
+    Map<K, V> map = new HashMap<>();
+    for (int i = 0; i < keys.size(); i++) {
+      map.put(keys.get(i), values.get(i));
+    }
+    return map;
+  }
+
+  private CompletableFuture<Optional<String>> ask(ServerInfo server, int level) {
+    Told told = servers.get(server.id());
+    if (!server.live()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    } else if (told != null && told.bootId == server.bootId() && told.level == level) {
+      return CompletableFuture.completedFuture(Optional.of(told.release));
+    }
+    return ask(server.address())
+        .thenApply(
+            release -> {
+              release.ifPresent(
+                  name -> servers.put(server.id(), new Told(server.bootId(), level, name)));
+              return release;
+            });
+  }
+
+  private CompletableFuture<Optional<String>> ask(Address node) {
+    return calls
+        .call(node, new FeatureLevel.AskSupported(), TIMEOUT)
+        .handle((reply, _) -> Optional.ofNullable(reply).map(Release::of));
+  }
+}
