@@ -8,7 +8,7 @@
 - A change that lay in a frozen router undoes no later change.
 - A reindex overwrites no later write, and brings back no later delete.
 - [An index's deletion](../docs/indexes.md#deleting-an-index) erases no write that is sent after it was answered or given up, even if servers are cut off with another router, or a proxy hides the close.
-- A restore to a moment that [the cluster's disks have given up](../docs/snapshots.md#after-a-return-to-old-disks) names that period, as one to `latest` does.
+- A restore to a moment that [the cluster's disks have given up](../docs/snapshots.md#after-a-return-to-old-disks) gets a 409 unless it has `include_given_up`, since that may be a copy's. The reply then names that period, as one to `latest` does.
 - The side of a forked map that is given up sets aside its catalog, every listing that differs, and each index that the cluster lacks.
 - Under coordinators from a backup, a stale server no longer evicts the current members of its groups.
 - Two servers of a group that were declared lost, and stopped before they learned of it, set aside every listing that differs. After a crash, their `-contested` files may also have copies that are merely old.

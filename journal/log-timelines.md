@@ -69,25 +69,32 @@ We first held that no system could tell these two cases. Both arguments looked a
 
 Overlapping marks would not show the second, since a router that was paused writes such a round too.
 
-## What no system can tell
+## What only the operator can tell
 
-**A copy runs only while the original is down, and supplies the moments of that outage.** Take these steps:
+**A copy runs only while the original is down.** Take these steps:
 
 1. Machines A stop. Their disks are copied to machines B, now or some time before.
 2. B starts, takes writes, ships them and stops.
 3. A starts on its own disks, and is asked for a moment of step 2.
 
-If B was a drill, its writes are wrong there. If B was the standby site, they are the only right answer, and [the manual promises it](../docs/snapshots.md#after-a-return-to-old-disks): A is a cluster on old disks. These are one run, with the same machines, bytes, clocks and requests. They differ only in what the operator meant B to be. So whatever refuses the first refuses the second. The same goes for `latest`, until A ships a write.
+If B was a drill, its writes are wrong there. If B was the standby site, they are the only right answer: A is a cluster on old disks. These are one run, with the same machines, bytes, clocks and requests. They differ only in what the operator meant B to be. So whatever refuses the first refuses the second. The same goes for `latest`, until A ships a write.
 
 | Tried | Why it fails |
 |---|---|
 | Record hosts, machine ids or inodes with each label | B's differ from A's in both. |
 | Have A leave a mark when it stops | It leaves the same mark in both, and none if it crashes. |
-| Refuse if A has a write from before B began, which B lacks | It would pass the open test, whose copy lacks one. But a standby's disks lag too: `aClusterThatRanOnOlderDisksMeanwhileSuppliesThoseMoments` runs those steps on one cluster, and needs the answer that the open test forbids. And it misses a copy of A's last disks. |
+| Refuse if A has a write from before B began, which B lacks | A standby's disks lag too, and it misses a copy of A's last disks. |
 | Let B ship only once an operator says that it is the cluster | B cannot tell that it is not A restarted, if the disks were copied block by block. So every restart would stop the log. |
-| Refuse all given-up moments unless the request asks for them | This is the one sound way, since it asks what was meant. It breaks the manual's recovery for every program that follows it, and the person who restores need not know that a drill ran. Giving B its own repository says the same thing, when it is known. |
+| Restore it, and name the period in the reply | We did so at first. The wrong data is then in an index before anyone reads the reply. |
+| Trust the rounds under a label that A has noted | It would spare disks that were copied while they ran. But a copy shares the label at level 16, or if it has the memory. |
 
-A review that tried to refute this agreed with it. Even who wrote to B tells nothing, since a drill can replay real traffic, and a standby can be idle. The argument does rest on the manual's promise of a standby's moments: without that, the last row is a fix.
+A review that tried to refute this agreed with it. Even who wrote to B tells nothing, since a drill can replay real traffic, and a standby can be idle.
+
+So the request must say what was meant. **A replay that reads a round which a later branch's disks lacked gets a 409, unless it has `include_given_up`.** The error dates both histories. The rule needs only the names in `branches/`, so it holds for a third cluster too.
+A round that the asking cluster has noted is its own, whoever gave it up. Rounds with no label end their branch with no return, and are not refused.
+The price is one option in the recovery from old disks. A program that lacks it gets a refusal, and loses nothing.
+
+If A never starts again, B's is the only history that went on, and the repository shows a plain restart.
 
 An original that is cut off from the repository for over 90 s is, to a third cluster, one that is down.
 
@@ -104,6 +111,5 @@ An original that is cut off from the repository for over 90 s is, to a third clu
 - Disks from before the log was turned on, or from `2e4dda70`, do not prove that they dated their writes. If they lack writes, `latest` is then refused until the next write, and the error names the end of the given-up branch.
 - A snapshot that begins while no server answers takes the last branch. If the disks turn out to be old, it fails and says so.
 - If every copy of some group that knew the newest file is lost or replaced, and the coordinators were down when it was written or the cluster was at feature level 16, a branch begins needlessly. The reply to `latest` names the period.
-- The case under [What no system can tell](#what-no-system-can-tell).
 - At level 16 every copy shares the label.
 - A copy with its router's memory shows only once both have shipped a round, and only while the log has both rounds.

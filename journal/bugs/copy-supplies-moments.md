@@ -1,6 +1,6 @@
 # A copy of a cluster supplied the original's moments
 
-Status: partly fixed
+Status: fixed
 Kind: wrong answer
 
 **Found by** reading the limits of [the log's branches](../log-timelines.md).
@@ -11,6 +11,8 @@ Kind: wrong answer
 
 **Fix.** Servers [store when they ran](../log-timelines.md#when-the-original-has-restarted-too). An original that ran when the copy's label began keeps its log. Any other moment at which it ran beside the copy is refused, and so is a replay that would mix the two.
 
-**Open.** A copy that runs only while the original is down supplies the moments of that outage. It is [the same run as a return from a standby site](../log-timelines.md#what-no-system-can-tell), whose moments the manual promises. So the restore is made, but its reply and the command name the period as given up. They used to do so only for `latest`.
+A copy that runs only while the original is down is [the same run as a return from a standby site](../log-timelines.md#what-only-the-operator-can-tell). At first its moments were restored, and the reply named the period. They now get a 409 that names both histories, unless the request has `include_given_up`.
 
-**Test.** `LogAfterOldDisksTest.soDoesAMomentInThatPeriodAndNoOther`. `LogBesideACopyTest.anOriginalThatRestartsJustAfterACopyBeganKeepsItsLog`, `aMomentAtWhichACopyShippedUnnoticedIsRefused`, `aSnapshotThatACopyHasFinishedIsRefused` and `aLastRoundOfTheOriginalIsNotMixedWithTheCopys`. Open: `aCopyThatRanOnlyWhileItsOriginalWasDownSuppliesNoMoment`. Its twin is `aClusterThatRanOnOlderDisksMeanwhileSuppliesThoseMoments`.
+**Test.** `LogAfterOldDisksTest.soDoesAMomentInThatPeriodAndNoOther`. `LogBesideACopyTest.anOriginalThatRestartsJustAfterACopyBeganKeepsItsLog`, `aMomentAtWhichACopyShippedUnnoticedIsRefused`, `aSnapshotThatACopyHasFinishedIsRefused`, `aLastRoundOfTheOriginalIsNotMixedWithTheCopys`, `aCopyThatRanOnlyWhileItsOriginalWasDownSuppliesNoMoment` with its twin `aClusterThatRanOnOlderDisksMeanwhileSuppliesThoseMoments`, and `aCopyFromOlderDisksMakesNoMomentOfTheOriginalDoubtful`.
+
+**Cost.** To roll forward after a return to old disks takes that option.

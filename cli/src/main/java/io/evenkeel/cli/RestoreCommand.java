@@ -44,6 +44,12 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
       description = "Add the logged writes up to a time such as 2027-01-31T09:30:00Z, or 'latest'.")
   private @Nullable String until;
 
+  @Option(
+      names = "--given-up",
+      description =
+          "Let --until reach writes that the cluster's disks lack, as after a return to old disks. If a copy of the cluster used the repository, they may be that one's.")
+  private boolean givenUp;
+
   @Override
   void run(ClusterClient client, String repository) {
     String path = repository + "/" + Request.escape(name);
@@ -67,6 +73,9 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
             .put("indices", String.join(",", sources))
             .put("include_global_state", true)
             .put("until", until);
+    if (givenUp) {
+      body.put("include_given_up", true);
+    }
     if (newName != null) {
       if (sources.size() > 1) {
         throw new CommandException(
@@ -97,7 +106,7 @@ final class RestoreCommand extends SnapshotCommand.InRepository {
     }
     for (JsonNode period : accepted.path("given_up")) {
       System.out.printf(
-          "The log began a new branch, as after a return to old disks. The cluster's writes from %s until %s may be only on the old one. If a copy of the cluster used this repository then, they are that copy's.%n",
+          "The log began a new branch, as after a return to old disks. The cluster's writes from %s until %s may be only on the old one.%n",
           period.path("from").asText("the snapshot"), period.path("until").asText());
     }
     JsonNode given = get(client, "/" + Request.escape(targets) + "/_alias");

@@ -72,8 +72,14 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
    */
   public record Found(List<Moment> moments, List<Branch> returns) {}
 
-  /** Throws a 400 unless the log can bring them all to that time, which may be {@code latest}. */
-  public Found find(List<Manifest.Index> indexes, @Nullable String until, Permit client) {
+  /**
+   * Throws a 400 unless the log can bring them all to that time, which may be {@code latest}.
+   *
+   * @param takesGivenUp whether the client wants that even if it is of a history that the cluster
+   *     gave up, and so may be a copy's
+   */
+  public Found find(
+      List<Manifest.Index> indexes, @Nullable String until, boolean takesGivenUp, Permit client) {
     Archive stored = parts.archive(job.repository());
     new Branching(parts, stored).refuseIfShared(snapshot(stored));
     if (until == null) {
@@ -82,9 +88,11 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
     Archive archive = parts.archive(job.repository().writable());
     new OtherWriters(parts, archive).awaitOriginal(snapshot(archive), client);
     Branches listed = Branches.in(archive.blobs());
-    Found found = find(indexes, until, archive, client);
+    Found found = find(indexes, until, takesGivenUp, archive, client);
     // It may have read a round of a copy that started meanwhile.
-    return Branches.in(archive.blobs()).equals(listed) ? found : find(indexes, until, client);
+    return Branches.in(archive.blobs()).equals(listed)
+        ? found
+        : find(indexes, until, takesGivenUp, client);
   }
 
   private static List<Moment> asStored(List<Manifest.Index> indexes) {
@@ -92,7 +100,12 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
         indexes, index -> new Moment(index, null, 0, index.definition(), Replay.Goal.at(0), 0, 0));
   }
 
-  private Found find(List<Manifest.Index> indexes, String until, Archive archive, Permit client) {
+  private Found find(
+      List<Manifest.Index> indexes,
+      String until,
+      boolean takesGivenUp,
+      Archive archive,
+      Permit client) {
     long endMillis = requireNonNull(snapshot(archive).end()).millis();
     boolean latest = until.equals("latest");
     long asked = latest ? Long.MAX_VALUE : parse(until);
@@ -169,7 +182,8 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
           : shortfall;
     }
     replays.all().forEach(Moments::refuseIfForgotten);
-    new OtherWriters(parts, archive).refuseIfRepeated(snapshot(archive), replays.lastRounds());
+    var others = new OtherWriters(parts, archive);
+    others.refuseIfRepeated(snapshot(archive), replays.lastRounds());
     if (Branches.in(archive.blobs()).isOf(snapshot(archive), map)) {
       new Branching(parts, archive).refuseIfShared(replays.lastRounds(), millis);
     }
@@ -180,6 +194,9 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
       if (millis != Long.MAX_VALUE && replays.all().get(i).deletedMillis() != Long.MAX_VALUE) {
         refuseIfReplaced(sources.get(i), millis, heirs, successors);
       }
+    }
+    if (!takesGivenUp) {
+      others.refuseIfGivenUp(snapshot(archive), replays.lastRounds(), heirs.laterBranches());
     }
     List<Moment> moments =
         IntStream.range(0, indexes.size())

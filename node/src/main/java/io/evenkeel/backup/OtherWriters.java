@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Keeps a copy's rounds out of a restore by what the repository alone shows, which is all that
- * another cluster has. {@link Branching} asks the witnesses.
+ * Keeps a copy's rounds out of a restore by what the repository shows, which is all that another
+ * cluster has. {@link Branching} finds the copies that only the witnesses know of.
  */
 record OtherWriters(SnapshotParts parts, Archive archive) {
   /** A running cluster's next round comes within this time. */
@@ -47,6 +47,43 @@ record OtherWriters(SnapshotParts parts, Archive archive) {
         Platform.parkNanos(Moments.PAUSE.toNanos())) {
       client.require();
     }
+  }
+
+  /**
+   * Throws a 409 if a replay reads a round that the disks of a later branch lacked, unless this
+   * cluster has noted it. That round is the cluster's if they were old disks, and a copy's if they
+   * were only stopped. Nobody but the operator can tell: see journal/log-timelines.md.
+   *
+   * @param lastRounds the time of the last round that the replay reads under each label
+   * @param later the branches that have begun since the snapshot's
+   */
+  void refuseIfGivenUp(
+      Archive.Snapshot snapshot, Map<Branch, Long> lastRounds, List<Branch> later) {
+    boolean own = Branches.in(archive.blobs()).isOf(snapshot, parts.coordination().map());
+    lastRounds.forEach(
+        (label, roundMillis) ->
+            later.stream()
+                .filter(each -> each.number() > label.number() && each.keptMillis() < roundMillis)
+                .findFirst()
+                .filter(_ -> !own || !parts.witnesses().know(label, roundMillis))
+                .ifPresent(
+                    returned -> {
+                      throw twoHistories(returned);
+                    }));
+  }
+
+  private static ApiException twoHistories(Branch returned) {
+    Instant kept = Instant.ofEpochMilli(returned.keptMillis());
+    boolean dated = returned.keptMillis() != 0;
+    return new ApiException(
+        409,
+        Branching.CONFLICT,
+        "the log has two histories. What it has %suntil %s was given up, since the cluster started on disks that lack it. Those writes are the cluster's own if it was put back from old disks, but a copy's if one used the repository meanwhile. To restore them, set [include_given_up], or --given-up in the command. For the history that went on, name a moment %safter %s"
+            .formatted(
+                dated ? "from " + kept + " " : "",
+                Instant.ofEpochMilli(returned.givenUpMillis()),
+                dated ? "before " + kept + " or " : "",
+                Instant.ofEpochMilli(returned.beganMillis())));
   }
 
   /**

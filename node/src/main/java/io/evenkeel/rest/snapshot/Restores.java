@@ -77,6 +77,7 @@ record Restores(
           "overwrite",
           "partial",
           "until",
+          "include_given_up",
           "rename_pattern",
           "rename_replacement",
           "rename_alias_pattern",
@@ -102,6 +103,7 @@ record Restores(
     Params options = Json.scalars(body);
     options.choice("partial", "false");
     boolean global = options.flag("include_global_state", false);
+    boolean givenUp = options.flag("include_given_up", false);
     var treatment =
         new GlobalState.Options(
             options.flag("include_templates", true), options.flag("overwrite", true));
@@ -126,7 +128,7 @@ record Restores(
       manifest = archive.manifest(job.snapshot());
       List<Manifest.Index> chosen = choose(manifest, body);
       archive.requireLayers(new Manifest(chosen, List.of()));
-      found = new Moments(parts, job).find(chosen, options.get("until"), request.permit());
+      found = new Moments(parts, job).find(chosen, options.get("until"), givenUp, request.permit());
       state =
           global
               ? StoredState.read(parts, globalState.pipelinesPath(), job, manifest, found.moments())

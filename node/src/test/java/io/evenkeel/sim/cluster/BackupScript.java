@@ -86,10 +86,23 @@ final class BackupScript extends SnapshotRun {
   }
 
   Answer restore(Object until) {
+    return restore(until, "");
+  }
+
+  /** The same for a history that was given up, which is refused until the request asks for it. */
+  Answer restoreGivenUp(Object until) {
+    assertThat(restore(until).toString()).contains("status=409", "two histories");
+    Answer answer = restore(until, ", 'include_given_up': true");
+    assertThat(answer.status()).as("%s", answer).isEqualTo(200);
+    return answer;
+  }
+
+  private Answer restore(Object until, String options) {
     return send(
         "POST",
         REPOSITORY + "/s/_restore?wait_for_completion",
-        "{'rename_pattern': '.+', 'rename_replacement': 'copy', 'until': '%s'}".formatted(until));
+        "{'rename_pattern': '.+', 'rename_replacement': 'copy', 'until': '%s'%s}"
+            .formatted(until, options));
   }
 
   JsonNode ok(Caller caller, String request) {

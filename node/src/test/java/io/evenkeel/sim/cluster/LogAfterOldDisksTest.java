@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import static io.evenkeel.sim.cluster.BackupScript.play;
 import static io.evenkeel.sim.cluster.OldDisks.UNLOGGED;
 import static io.evenkeel.sim.cluster.OldDisks.copyDisks;
+import static io.evenkeel.sim.cluster.OldDisks.givenUpIds;
 import static io.evenkeel.sim.cluster.OldDisks.ids;
 import static io.evenkeel.sim.cluster.OldDisks.imagesOf;
 import static io.evenkeel.sim.cluster.OldDisks.start;
@@ -62,7 +63,7 @@ class LogAfterOldDisksTest {
           run.pass(15);
           assertThat(ids(run, run.add(3))).containsExactly(1, 3);
           assertThat(ids(run, "latest")).containsExactly(1, 3);
-          assertThat(ids(run, givenUp)).containsExactly(1, 2);
+          assertThat(givenUpIds(run, givenUp)).containsExactly(1, 2);
         });
   }
 
@@ -161,7 +162,7 @@ class LogAfterOldDisksTest {
           run.pass(3);
           putBack.run();
           run.pass(15);
-          assertThat(ids(run, "latest")).containsExactly(2);
+          assertThat(givenUpIds(run, "latest")).containsExactly(2);
         });
   }
 
@@ -227,7 +228,7 @@ class LogAfterOldDisksTest {
             assertThat(ids(run, "latest")).containsExactly(1, id);
             whileStopped(run, images);
             run.pass(15);
-            assertThat(ids(run, "latest")).as("rolled forward").containsExactly(1, id);
+            assertThat(givenUpIds(run, "latest")).as("rolled forward").containsExactly(1, id);
           }
         });
   }
@@ -242,7 +243,10 @@ class LogAfterOldDisksTest {
           run.pass(3);
           putBack.run();
           run.ok("DELETE", "/jobs", "");
-          run.ok("POST", "/_snapshot/r/s/_restore?wait_for_completion", "{'until': 'latest'}");
+          run.ok(
+              "POST",
+              "/_snapshot/r/s/_restore?wait_for_completion",
+              "{'until': 'latest', 'include_given_up': true}");
           assertThat(ids(run, run.add(3))).containsExactly(1, 2, 3);
           assertThat(ids(run, "latest")).containsExactly(1, 2, 3);
         });
@@ -289,7 +293,7 @@ class LogAfterOldDisksTest {
           Matcher end =
               Pattern.compile("ends at (\\S+Z)").matcher(run.restore("latest").toString());
           assertThat(end.find()).as("latest is refused with a moment").isTrue();
-          assertThat(ids(run, end.group(1))).containsExactly(1, 2);
+          assertThat(givenUpIds(run, end.group(1))).containsExactly(1, 2);
           assertThat(ids(run, run.add(4))).containsExactly(1, 3, 4);
           assertThat(ids(run, "latest")).containsExactly(1, 3, 4);
         });
@@ -411,7 +415,8 @@ class LogAfterOldDisksTest {
           long used = run.add(3);
 
           for (long moment : List.of(kept, lost, used)) {
-            JsonNode reply = run.restore(moment).json();
+            JsonNode reply =
+                (moment == lost ? run.restoreGivenUp(moment) : run.restore(moment)).json();
             assertThat(reply.at("/snapshot/given_up"))
                 .as("%s", reply)
                 .hasSize(moment == lost ? 1 : 0);
@@ -441,7 +446,7 @@ class LogAfterOldDisksTest {
           run.add(3);
           run.pass(3);
           assertThat(ids(run, "latest")).containsExactly(1, 3);
-          assertThat(ids(run, givenUp)).containsExactly(1, 2);
+          assertThat(givenUpIds(run, givenUp)).containsExactly(1, 2);
         });
   }
 
@@ -487,7 +492,7 @@ class LogAfterOldDisksTest {
           run.pass(15);
           run.add(4);
 
-          assertThat(ids(run, between)).containsExactly(1, 3);
+          assertThat(givenUpIds(run, between)).containsExactly(1, 3);
           assertThat(ids(run, "latest")).containsExactly(1, 2, 4);
         });
   }

@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import static io.evenkeel.sim.cluster.BackupScript.play;
 import static io.evenkeel.sim.cluster.OldDisks.UNLOGGED;
 import static io.evenkeel.sim.cluster.OldDisks.copyDisks;
+import static io.evenkeel.sim.cluster.OldDisks.givenUpIds;
 import static io.evenkeel.sim.cluster.OldDisks.ids;
 import static io.evenkeel.sim.cluster.OldDisks.imagesOf;
 import static io.evenkeel.sim.cluster.OldDisks.whileStopped;
@@ -20,7 +21,6 @@ import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.store.MemoryDisk;
-import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -238,7 +238,6 @@ class LogBesideACopyTest {
 
   /** To the servers, a copy that began while they were all down is a history that they lost. */
   @Test
-  @KnownBug(value = "copy-supplies-moments", failsAt = "a moment of the original's")
   void aCopyThatRanOnlyWhileItsOriginalWasDownSuppliesNoMoment() {
     play(
         run -> {
@@ -256,19 +255,18 @@ class LogBesideACopyTest {
               });
           run.pass(15);
 
-          var answer = run.restore(moments.getFirst());
-          if (answer.status() == 200) {
-            assertThat(answer.json().at("/snapshot/given_up")).as("the named periods").hasSize(1);
-            assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt())
-                .as("a moment of the original's")
-                .isEqualTo(2);
-          }
+          assertThat(List.of(run.restore(moments.getFirst()), run.restore("latest")))
+              .allSatisfy(
+                  answer ->
+                      assertThat(answer.toString())
+                          .contains("status=409", "two histories", "include_given_up"));
+          assertThat(ids(run, run.cluster.whole.time.millis())).containsExactly(1, 2);
         });
   }
 
   /**
    * The twin of the test above. The disks that return and the repository have been through the
-   * same, but here the one cluster ran meanwhile, and the manual promises its moments.
+   * same, but here the one cluster ran meanwhile, and its operator asks for those moments.
    */
   @Test
   void aClusterThatRanOnOlderDisksMeanwhileSuppliesThoseMoments() {
@@ -293,7 +291,35 @@ class LogBesideACopyTest {
           run.pass(15);
 
           run.ok("GET", "/jobs/_doc/2", "");
-          assertThat(ids(run, moment)).containsExactly(1);
+          assertThat(givenUpIds(run, moment)).containsExactly(1);
+        });
+  }
+
+  /** The copy's disks lack that moment, so it gives it up. The original's have it. */
+  @Test
+  void aCopyFromOlderDisksMakesNoMomentOfTheOriginalDoubtful() {
+    play(
+        run -> {
+          run.begin("1s");
+          Runnable older = imagesOf(run);
+          long originals = run.add(2);
+          run.pass(3);
+          var newest = new ArrayList<Runnable>();
+          whileStopped(
+              run,
+              () -> {
+                newest.add(imagesOf(run));
+                older.run();
+              });
+          run.pass(15);
+          long copys = run.add(3);
+          run.pass(3);
+          whileStopped(run, newest.getFirst());
+          run.pass(15);
+
+          assertThat(ids(run, originals)).containsExactly(1, 2);
+          assertThat(givenUpIds(run, copys)).containsExactly(1, 3);
+          assertThat(givenUpIds(run, "latest")).containsExactly(1, 3);
         });
   }
 
@@ -495,7 +521,7 @@ class LogBesideACopyTest {
               run.pass(40);
 
               assertThat(new Log(run.blobs()).rounds()).containsAll(rounds);
-              assertThat(ids(run, moment)).containsExactly(1, 2);
+              assertThat(givenUpIds(run, moment)).containsExactly(1, 2);
               assertThat(ids(run, run.add(3))).containsExactly(1, 3);
             })
         .run();

@@ -15,6 +15,15 @@ final class OldDisks {
   /** Those of the listings that a restore gives. */
   static List<Integer> ids(BackupScript run, Object until) {
     var _ = run.restoredUntil(until);
+    return takeIds(run);
+  }
+
+  static List<Integer> givenUpIds(BackupScript run, Object until) {
+    var _ = run.restoreGivenUp(until);
+    return takeIds(run);
+  }
+
+  private static List<Integer> takeIds(BackupScript run) {
     List<String> ids = run.ok("GET", "/copy/_search", "").findValuesAsText("_id");
     run.ok("DELETE", "/copy", "");
     return ids.stream().map(Integer::valueOf).sorted().toList();
