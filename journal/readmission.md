@@ -40,13 +40,31 @@ At first it also waited after a restart of every node. All servers were then cou
 | Worst word while a server was away | 1.88x |
 | Worst of 103 healthy looks, 8 of them at a return | 1.28x |
 
-## What is left
+## Beside servers of level 16
 
-Nodes of feature level 16 do not know the message. So during the upgrade from `7b49efde` a server joins as before, and `bin/try-upgrade` from that release can still exit with 3.
-It did in a later run, with 9 of 233 healthy looks above 1.3x.
-No later release can change that for the first server to restart, since all its leaders are old.
+Nodes of feature level 16 do not know the message. So during the upgrade from `7b49efde` a server joins as before, and `bin/try-upgrade` from that release exits with 3.
+That is the old release's doing. The same script and checker, with six servers on three full cores, each server away for 30 to 60 s:
 
-One of those looks, at 1.309x, came just after the last restart, which was at level 17. The logs were not kept. The count had accepted words up to 1.3x, which is above their caps, so a falling mean could take one past it.
+| Restarts, one run each | Returns at level 16 with a word above 1.3x | Worst healthy look | Healthy looks above 1.3x | Other promises |
+|---|---|---|---|---|
+| `7b49efde` to itself | 7 of 9 | 1.74x | 13 of 220 | Held |
+| `7b49efde` to this build, with tests on the same cores | 8 of 8 | 1.67x | 18 of 274 | Held |
+
+The second run's one return at level 17 peaked at 1.22x.
+
+No new release can keep the promise there. When the first server restarts, every leader is old, and an old leader goes by the map alone:
+
+1. It gives listings only to members that are in sync. So the server gets none in a group before it has joined that.
+2. It checks no write while any server of a small cluster is out of any group.
+
+Take the instant at which the server joins its last group. Until then clients could write a word to whichever listings they liked, unchecked, in groups that it is not in. It can neither see those writes in time nor hold them up. So they choose the ratio at that instant, whatever it has counted before.
+The same holds for every later return while one old server leads a group, and a server that is taken back is old itself.
+
+Staying out of one group until a count is level would make the excess rarer in `verify`. But no word would be level any sooner, health is yellow until then anyway, and that group would lack its third copy for longer. It was not built.
+
+## The margin
+
+In an earlier upgrade one look, at 1.309x, came just after the last restart, which was at level 17. The logs were not kept. The count had accepted words up to 1.3x, which is above their caps, so a falling mean could take one past it.
 It now asks for 1.29x. That fits, but is no proof: on a starved machine the leaders' trust of 1 s could also have lapsed.
 
 Before that change, `bin/try-upgrade` from this build to itself, which is all at level 17, exited with 0. Its nine readmissions took 1.8 to 8.2 s. The worst word reached 2.30x while a server was away, and 1.28x in 242 healthy looks.
