@@ -183,7 +183,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [A copy of a cluster supplied the original's moments](copy-supplies-moments.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
@@ -204,6 +203,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A completion context's `path` worked only for a plain keyword](completion-context-by-path.md) | Fixed |
 | [The pages of a `composite` facet looped, or skipped buckets](composite-pages-loop.md) | Fixed |
 | [A cursor by score ended early at a new field, if its query weighed no term](constant-score-cursor-outlives-a-new-field.md) | Fixed |
+| [A copy of a cluster supplied the original's moments](copy-supplies-moments.md) | Fixed |
 | [A copy with the cluster's memory mixed its rounds into the original's](copy-with-memory-shares-the-label.md) | Fixed |
 | [A terms facet was no longer exact while a server was away](cover-cuts-terms-facet.md) | Fixed |
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |
@@ -475,8 +475,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [A large cluster's first load crawls](first-load-crawls.md) | Partly fixed |
-| [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Partly fixed |
-| [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | Fixed |
+| [A redefinition refused single writes, and switched at 1.45x](redefinition-refuses-writes-and-ends-uneven.md) | Partly fixed |
+| [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Fixed, but for one standstill that was not shown again |
+| [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | Partly fixed |
+| [A word whose listings are in too few groups stays above 1.3x](word-of-one-group.md) | Open |
 | [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Fixed |
 | [Health stopped naming a word while a server still had its higher cap](excused-word-loses-its-name-early.md) | Fixed |
 | [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
@@ -512,6 +514,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Partly fixed |
+| [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
 | [Cold small servers are slow](k21-cold-small-servers.md) | Fixed |
 | [A deleted index left its folder until the next start](deleted-index-leaves-its-folder.md) | Fixed |
 | [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
@@ -602,7 +605,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A date mapping with print_format was refused](print-format-refused.md) | Fixed |
 | [The Python client's `Document.init()` failed when its index existed](python-init-fails-on-existing-index.md) | Fixed |
 | [`GET /_recovery` gave a 404 while any index was being deleted](recoveries-fail-on-a-deleted-index.md) | Fixed |
-| [A redefinition refused single writes, and switched at 1.45x](redefinition-refuses-writes-and-ends-uneven.md) | Fixed |
 | [While one index was rebuilt, the others refused writes by query](refresh-waits-for-another-index.md) | Fixed |
 | [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |
 | [A relay with few frames waited for a frozen server, seconds after a slow spell](relay-stays-strained.md) | Fixed |

@@ -1,6 +1,6 @@
 # A redefinition refused single writes, and switched at 1.45x
 
-Status: fixed
+Status: partly fixed
 Kind: balance
 
 **Found by** a tester of balance.
@@ -13,6 +13,8 @@ Kind: balance
 
 **Failed attempts.** Within the caps, moves stopped for good after 123, with 250 words stuck. With the waiver and any move that helped, leaders undid each other at 200 moves a second, and as many stayed stuck. Best moves level it in about 700.
 
-**Test.** `GridlocksTest`, `PlannerTest.inAGridlockTheMoveThatHelpsMostMayPassACap` and `RedefinedWordIT`.
+**Test.** `GridlocksTest`, `PlannerTest.inAGridlockTheMoveThatHelpsMostMayPassACap` and `RedefinedWordIT`. Open: `BalanceLimitsTest.longListingsAreWrittenWithinASecondWhileTheirWordsBecomeSearchable`.
 
-**Cost.** The switch waits for real levelling. Around it many words are near their caps, and a single write can wait: up to 3.7 s in one run of the case, and 10.7 s on starved cores. `Orders.waivers` is new at feature level 16.
+**Open.** Around the switch many words are near their caps, and a single write can wait: up to 3.7 s in one run of the case, and 10.7 s on starved cores. In the simulator, where computing takes no time, one waited 1.9 s.
+
+**Cost.** The switch waits for real levelling. `Orders.waivers` is new at feature level 16.

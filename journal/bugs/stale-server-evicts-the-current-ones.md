@@ -14,4 +14,4 @@ That server could itself have gone on alone and been given new members. So both 
 
 **Test.** `ForkedMapTest.aServerThatWasEvictedCannotEvictTheOthersUnderAnOlderMap` and `twoThatWereEvictedAndReplacedCanEvictTheThirdButThatIsAFork`.
 
-**Cost.** If two servers of a group die while most coordinators are down too, the third answers no search until one is back or declared lost. It took no writes before either.
+**Cost.** If two servers of a group die while most coordinators are down too, the third [answers no search](survivor-waits-after-coordinators-restart.md) until one is back or declared lost. It took no writes before either.

@@ -1,11 +1,15 @@
 # A word can be above 1.3x at the instant of a server's return
 
-Status: fixed
+Status: partly fixed
 Kind: balance
 
 `verify` found it in most long runs, and `VerifyIT` at random: up to 2.6x in the first looks after a server was back in sync.
 
 **Fix.** From feature level 17, the server [is given its listings before it joins](../readmission.md), for up to 15 s. `ReturningServerIT` and `VerifyIT.noHealthyLookIsAboveTheLimitEvenAtAServersReturn` test that.
+
+**Open.** It joins unlevelled after those 15 s, when a whole group has stopped, and [during the upgrade from level 16](../readmission.md#beside-servers-of-level-16).
+`BalanceLimitsTest.soIsOneThatCameWhileAServerWasAwayThoughItReturnsDuringAnUpgrade` has the last.
+
 The rest of this page is from before the fix.
 
 ## Why some of it cannot be prevented

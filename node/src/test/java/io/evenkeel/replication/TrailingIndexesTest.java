@@ -3,6 +3,7 @@ package io.evenkeel.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,19 @@ class TrailingIndexesTest {
     rig.run(8);
 
     assertThat(edit).as("the edit, after 8 s").isDone();
+    Rig.written(edit.join());
+  }
+
+  @Test
+  @KnownBug(value = "k20-growth-stalls-writes", failsAt = "the edit, after 20 s")
+  void norForTwoAsWhenNewServersStarveTheFounders() {
+    rig.put("a", "one");
+    rig.run(0.1);
+    List.of(0, 1).forEach(server -> rig.server(server).index().crawl());
+    var edit = rig.send(rig.op("a", "two"));
+    rig.run(20);
+
+    assertThat(edit).as("the edit, after 20 s").isDone();
     Rig.written(edit.join());
   }
 

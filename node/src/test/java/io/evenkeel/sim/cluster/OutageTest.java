@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,23 @@ class OutageTest {
     run.runMillis(15_000);
     loseZoneAndLeader(run);
     return run.unansweredMillisOf(15_000);
+  }
+
+  @Test
+  @KnownBug(value = "survivor-waits-after-coordinators-restart", failsAt = "the survivor answers")
+  void theLastMemberOfAGroupAnswersThoughMostCoordinatorsRestartedAsTheOthersDied() {
+    assertThat(survivorAnswers(1)).as("after one coordinator's restart").isTrue();
+    assertThat(survivorAnswers(2)).as("the survivor answers").isTrue();
+  }
+
+  private static boolean survivorAnswers(int restartedCoordinators) {
+    var run = new Outages(1, 3, 1, 1).settle();
+    run.runMillis(4_000);
+    IntStream.range(0, restartedCoordinators).forEach(run.cluster.coordinators::cutPower);
+    run.cluster.servers.subList(0, 2).forEach(ServerProcess::cutPower);
+    IntStream.range(0, restartedCoordinators).forEach(run.cluster.coordinators::start);
+    run.runMillis(60_000);
+    return run.everyGroupAnswers();
   }
 
   @Test
