@@ -88,6 +88,7 @@ These twenty decisions explain today's design. The sections below list every pag
 ## Searches
 
 - [Plans that need nothing from the server](self-contained-plans.md)
+- [Counting every term](rare-terms.md)
 - [Making the kernel the index](kernel-as-index.md), and [the kernel as a cache](search-kernel.md) before it
 - [One base and one delta](one-base-and-one-delta.md)
 - [The Vector API in the kernel](vector-api.md)

@@ -23,6 +23,7 @@
 ## Wrong answers
 
 - A [scroll](../docs/api.md#scrolls) gives each listing that matched at its start, and still matches, exactly once, however it is edited. `sort` and `_score` are those of the start. A client that keeps the first scroll id gets a 400, and no longer one page for ever.
+- A word outside an index's 100,000 commonest [weighs by its own count](../docs/fan-out.md#scores).
 - A `search_after` cursor from before a new field, new synonyms or a redefinition is no longer taken for another, nor is one that has lost its last digits. A sort by [`_weights`](../docs/fan-out.md#scores) also refuses another index's.
 - A moment is refused, where it was restored wrongly, if two machines' clocks disagreed about it, however long ago, if nobody left knows when a definition changed, or if another index had the name then.
 - Damage to an index file cannot reach a search when memory is short. Folds then wait, and health is yellow. If writes go on, the index closes and other servers cover. `memory.high` counts as a limit.

@@ -15,8 +15,8 @@ import java.util.SortedMap;
 /** How many listings have a field, and how many have each of some terms in it. */
 public record TermFrequencies(long listings, Map<String, Long> byTerm) {
   /**
-   * Counts each field's terms in one preliminary search, since the statistics lack new words and
-   * blur rare ones. A scroll reads the statistics that its id holds, so that its pages agree.
+   * Counts each field's terms in one preliminary search, since the statistics lack new words. A
+   * scroll reads the statistics that its id holds, so that its pages agree.
    */
   public static Map<String, TermFrequencies> of(
       ParseContext context, SortedMap<String, Set<String>> terms) {

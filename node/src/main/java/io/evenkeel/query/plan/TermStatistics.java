@@ -10,7 +10,7 @@ public interface TermStatistics {
   /** The field's length summed over all listings, or 0 if unknown. */
   long sumTotalTermFreq(String field);
 
-  /** Listings with the term. Terms too rare to be published share one value. */
+  /** Listings with the term. One that has no count of its own is taken to have a few. */
   long docFreq(String field, String term);
 
   /** False only if no listing had the term when the counts were taken. */
@@ -18,6 +18,6 @@ public interface TermStatistics {
     return docFreq(field, term) > 0;
   }
 
-  /** The field's published terms, in any order. Fuzzy queries take their weight from them. */
+  /** The field's commonest terms, in any order. Fuzzy queries take their weight from them. */
   Collection<String> terms(String field);
 }
