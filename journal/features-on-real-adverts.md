@@ -63,7 +63,7 @@ A leader did not [run a scoped user's script again](scripts.md#busy-counters), s
 
 From 16 clients over TLS, on warming nodes that took turns, a scoped counter went from 17, 35, 30 and 56 increments a second to 164, 280, 360 and 415. An unscoped one had 138, 325, 395 and 516, and then 119, 325, 338 and 553.
 
-With that test taken out, three of the five races in `ScopedUsersTest` fail. The leader also ran each script twice, to foresee a run of edits and to decide it, and now keeps the first result. That took a sixth of the samples, but the rate did not measurably rise. The 250 increments a second that prompted this were those of cold nodes: an unscoped counter took 1,200 from 64 clients before any change.
+With that test taken out, three of the five races in `ScopedWritesTest` fail. The leader also ran each script twice, to foresee a run of edits and to decide it, and now keeps the first result. That took a sixth of the samples, but the rate did not measurably rise. The 250 increments a second that prompted this were those of cold nodes: an unscoped counter took 1,200 from 64 clients before any change.
 
 ## Long lists
 

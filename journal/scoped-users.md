@@ -12,7 +12,7 @@ A partner's write key could delete every employer's listings, and no log named i
 | Scores | The whole index's counts, counts within the filter, or none | None by default: one score gives a word's count in others' listings. Counts within the filter would take a preliminary search each time, which a scroll cannot make. `--shared-scores` ranks better where the counts are no secret. The loss in ranking was not measured. |
 | The users' file | A new format, or a second file | A second file. An old router that cannot read a new format keeps its last reading, revoked passwords included, and then cannot restart. |
 
-`ScopedUsersTest` puts one employer's listings in two indexes, alone and among others with secret fields, and requires equal answers to some 70 requests.
+`ScopedReadsTest` puts one employer's listings in two indexes, alone and among others with secret fields, and requires equal answers to some 70 requests.
 
 **A wrong guess.** We took any query for a good filter. The kernel runs whatever can fail last, so a filter with a script ran after the user's own function, whose error quoted another listing's value. Such filters are now refused.
 

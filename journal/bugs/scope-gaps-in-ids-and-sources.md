@@ -13,4 +13,4 @@ Kind: wrong answer
 | On a router that had been paused, a get or an export's later page showed others' listings after an alias had been given its first filter. | A read looked at the newest fence only if the old map had one too. | Every read of a scoped user does, and each page of its export confirms the map. |
 | With `pay.lte` or `place.lat` hidden, queries and scripts still read that part of the range or point. | The part is no field of the mapping, so its field stayed mapped. | A hidden part hides the field. |
 
-**Tests.** In `ScopedUsersTest`, `anIdThatTheFilterRulesOutIsRefusedWhetherOrNotItIsTaken`, `aRouterWithAnOldMapKeepsToAnAliasesFirstFilter`, `aHiddenPartOfAValueHidesItsField`, `noReadTellsOfOthersListingsOrHiddenFields` and `whatHoldsAHiddenFieldsValuesIsInNoSourceAndCannotBeWritten` failed before.
+**Tests.** `ScopedWritesTest.anIdThatTheFilterRulesOutIsRefusedWhetherOrNotItIsTaken`, `ScopedIndexesTest.aRouterWithAnOldMapKeepsToAnAliasesFirstFilter`, `HiddenFieldsTest.aHiddenPartOfAValueHidesItsField`, `ScopedReadsTest.noReadTellsOfOthersListingsOrHiddenFields` and `HiddenFieldsTest.whatHoldsAHiddenFieldsValuesIsInNoSourceAndCannotBeWritten` failed before.

@@ -13,4 +13,4 @@ Kind: wrong answer
 | After its alias had moved, a user's scroll or export said that the index was deleted. | To that user the two look the same. | The 404 names both causes. Telling them apart would show whether an index outside the scope exists. |
 | A get or a search through an alias that moved twice meanwhile got a 404. | Only a deleted index earned a third try. | So does one that the user no longer sees. |
 
-**Tests.** `ScopedUsersIT`, and in `ScopedUsersTest` `aMappingNamesNoHiddenFieldEvenIfNoneIsMappedYet`, `aUserMakesNoIndexInPlaceOfItsAlias`, `aReadThatMeetsMovesOfItsAliasFindsItsListing` and `anAliasThatMovesEndsAScrollAndSaysWhy`, failed before.
+**Tests.** `ScopedUsersIT`, `HiddenFieldsTest.aMappingNamesNoHiddenFieldEvenIfNoneIsMappedYet`, `ScopedIndexesTest.aUserMakesNoIndexInPlaceOfItsAlias`, `ScopedIndexesTest.aReadThatMeetsMovesOfItsAliasFindsItsListing` and `ScopedIndexesTest.anAliasThatMovesEndsAScrollAndSaysWhy` failed before.

@@ -15,4 +15,4 @@ Going by the user's name would let a task survive a routine `user retire`. But a
 
 Scrolls, points in time and exports hold no scope, so each page already had the newest. A redefinition, a snapshot and a restore are the cluster's own work once they are accepted, and go on.
 
-**Tests.** `ScopedUsersIT.aTaskEndsWithItsPasswordOrItsScopeAndWithNoOthers`, `HttpsTest.aRequestEndsWithItsPassword` and `ScopedUsersTest.whatAUserBeganShowsNothingThatItsNewScopeHides` failed before.
+**Tests.** `ScopedUsersIT.aTaskEndsWithItsPasswordOrItsScopeAndWithNoOthers`, `HttpsTest.aRequestEndsWithItsPassword` and `ScopedReadsTest.whatAUserBeganShowsNothingThatItsNewScopeHides` failed before.

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 final class ScopedRoutes {
   /**
    * Every other route refuses a scoped user. Add one only if all that it shows or changes comes
-   * through its {@link Indexes} and their fences, and give it cases in {@code ScopedUsersTest}.
+   * through its {@link Indexes} and their fences, and give it cases in {@code ScopedReadsTest}.
    */
   private static final Set<String> OPEN =
       Set.of(
