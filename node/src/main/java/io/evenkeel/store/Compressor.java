@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,9 @@ public final class Compressor {
 
   /** An index that has had no choice made in this run takes the newest. */
   private final Map<Long, ZstdDictionary> byIndex = new ConcurrentHashMap<>();
+
+  /** Of the listings whose entries are prepared, and that the disk's thread has yet to come to. */
+  private final AtomicLong preparedBytes = new AtomicLong();
 
   private volatile boolean on;
 
@@ -97,15 +102,20 @@ public final class Compressor {
     return disk.condemn(why);
   }
 
-  /** Lets a spare core start on listings that the disk's thread will encode, from their end. */
-  void prepare(List<Listing> listings) {
-    long bytes = 0;
-    for (Listing each : listings) {
-      bytes += each.bytes();
-    }
-    if (on && bytes >= WORTH_HELP_BYTES) {
+  /**
+   * Gives what the disk's thread is to encode an entry with, once. If much waits for that thread, a
+   * spare core starts on the entry's listings, from their end.
+   */
+  Supplier<byte[]> prepare(Entry entry) {
+    List<Listing> listings = entry.written();
+    long bytes = listings.stream().mapToLong(Listing::bytes).sum();
+    if (preparedBytes.addAndGet(bytes) >= WORTH_HELP_BYTES && on && bytes > 0) {
       disk.ifCoresAreSpare(() -> listings.reversed().forEach(this::compressed));
     }
+    return () -> {
+      preparedBytes.addAndGet(-bytes);
+      return encode(entry);
+    };
   }
 
   public byte[] encode(Listing listing) {

@@ -326,20 +326,19 @@ public final class GroupLog {
     }
     var keeping = more.get();
     hold(live);
-    store.compressor.prepare(entry.written());
+    Supplier<byte[]> row = store.compressor.prepare(entry);
     int truncationsThen = truncations;
     store
         .disk()
         .submit(
-            () -> batchFor(entry, replaces, keeping),
+            () -> batchFor(entry, row.get(), replaces, keeping),
             true,
             onLoop(() -> synced(position, truncationsThen)));
   }
 
   private List<Disk.Step> batchFor(
-      Entry entry, boolean replaces, Function<byte[], List<Disk.Step>> keeping) {
+      Entry entry, byte[] row, boolean replaces, Function<byte[], List<Disk.Step>> keeping) {
     byte[] key = Keys.entry(slot, entry.position());
-    byte[] row = store.compressor.encode(entry);
     var steps = new ArrayList<>(keeping.apply(row));
     if (replaces) {
       steps.add(new Disk.Step.DeleteRange(Disk.Table.LOG, key, Keys.slot(slot + 1)));
