@@ -31,6 +31,28 @@ Six simulated servers of six cores, one 2.5 times as slow, stored these thousand
 The limit now grows with a server's cores and heap, and is 2 MiB at five or six. Servers of two keep theirs, which was chosen so that claims do not expire in an overload.
 A limit of one second's acknowledgements would size itself, but would keep small writes and claims waiting for that second.
 
+## A full machine
+
+On 36 real machines the slowest were then 90% full, half of it stolen, and the median 60%. Which were slowest changed within a minute, so they cannot be left out beforehand.
+A leader receives, places and sends each listing, and a follower only receives it. So in a load a full machine now hands its leads to its idlest peers, whose heartbeats say how idle they are.
+
+| Six simulated servers of four cores, one 2.5 times as slow | Thousands of copies a second, from 12 to 16 s and to 20 s |
+|---|---|
+| Leads stay, for two seeds | 15.7, 17.6; 17.0, 17.3 |
+| Leads are handed over | 24.9, 21.4; 25.4, 23.1 |
+
+From the real machines' threads we expected only 14%. Leads move only while bulks pour in, since each handover holds up the group's writes.
+
+| Weighed | Verdict |
+|---|---|
+| A full machine indexes its standby later | It would save 18%, but listings would have to be read and analysed again, for minutes after the load. Not built. |
+| Clients put a slow group's listings aside, and go on | Each machine would then count by its mean speed. But placement would give a server whose groups lag more of their listings. Not built. |
+| The store writes only every 20 ms | 10 µs of 850, in three pairs of runs. Not kept. |
+| A full machine compresses less | Without a dictionary a copy takes 31 µs for 53, and 1,735 bytes for 1,296. Most loads fill their machines, so this stays the option `evenkeel.plainZstd`. |
+| A heap of 2 GiB from the start | The collector takes 13 µs a listing for 62. It is worth setting where memory is spare. |
+
+Only entries of 32 KiB were compressed by a spare core, so with small parts the store's one thread did it all. Now any entry is while that much waits. That thread went from 134 to 100 µs a listing, and the two together stayed at 215.
+
 ## A slow router
 
 `bench` gave the routers their bulks in turn, so all its connections came to wait at the slowest. Each connection now keeps to one router, and moves on when that gives no reply.

@@ -29,6 +29,7 @@ public sealed interface PeerMessage extends Message {
    * @param stuck the sender is ailing in such a way that no write gets past it
    * @param exitSecret that of the sender's {@link ExitWatch}, if it has one
    * @param late the sender's neighbours that have lately missed heartbeats
+   * @param idlePercent how idle the sender's machine has lately been, if that is known
    */
   record Heartbeat(
       Replica from,
@@ -42,7 +43,8 @@ public sealed interface PeerMessage extends Message {
       DiskSpace.Level space,
       @Since(16) Boolean stuck,
       @Since(17) @Nullable Long exitSecret,
-      @Since(17) List<Integer> late)
+      @Since(17) List<Integer> late,
+      @Since(17) @Nullable Integer idlePercent)
       implements PeerMessage, SignOfLife {
     public Heartbeat {
       stuck = Boolean.TRUE.equals(stuck);

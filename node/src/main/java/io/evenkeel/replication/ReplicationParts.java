@@ -11,6 +11,7 @@ import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.RecordStore;
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 
 /**
  * What replication works with.
@@ -18,6 +19,7 @@ import java.util.concurrent.Executor;
  * @param loop should do little else, since heartbeats share it
  * @param readers runs whatever can wait for the disk
  * @param headroom is told how late each of the loop's ticks runs
+ * @param idlePart how much of the machine has been idle since it was last asked, or NaN
  */
 public record ReplicationParts(
     Loop loop,
@@ -33,6 +35,7 @@ public record ReplicationParts(
     DeleteQuery.Matcher matcher,
     Executor readers,
     Headroom headroom,
+    DoubleSupplier idlePart,
     Limits limits) {
   /**
    * Sizes that trade speed against the load on a server.

@@ -146,6 +146,7 @@ public final class ServerWiring implements AutoCloseable {
                 DeleteQueries::firstMatches,
                 host.threads.pool("reads", Math.max(4, host.threads.cores())),
                 host.headroom,
+                host.threads.idlePart(),
                 host.limits));
     runningIn = new RunningIn(vitals, this::searches);
     serveHealth();

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** One run of a simulated server: the real replication and record store, on a simulated disk. */
 public record SimServer(
@@ -22,7 +23,8 @@ public record SimServer(
     RecordStore store,
     SimIndex index,
     Replication replication,
-    ReluctantPlacer placer) {
+    ReluctantPlacer placer,
+    AtomicReference<Double> idlePart) {
 
   /** Small, so that a few writes are enough to need a copy of several pieces. */
   public static final ReplicationParts.Limits LIMITS =
@@ -45,6 +47,7 @@ public record SimServer(
     var store = new RecordStore(disk.mount(node), "simulated");
     var index = new SimIndex(node, store, maps);
     var placer = new ReluctantPlacer(node);
+    var idlePart = new AtomicReference<>(Double.NaN);
     var replication =
         new Replication(
             self,
@@ -62,10 +65,11 @@ public record SimServer(
                 (_, queries, writes) -> firstMatches(queries, writes),
                 node,
                 new Headroom(),
+                idlePart::get,
                 LIMITS));
     replication.watchExitWith(new Watcher(secretOf(self)));
     replication.start();
-    return new SimServer(node, self, store, index, replication, placer);
+    return new SimServer(node, self, store, index, replication, placer, idlePart);
   }
 
   static long secretOf(Replica run) {

@@ -70,6 +70,7 @@ final class Neighbour {
   boolean stuck;
   long stuckSinceNanos;
   float headroom = 1;
+  @Nullable Integer idlePercent;
   DiskSpace.Level space = DiskSpace.Level.AMPLE;
 
   private final ArrayDeque<Grant> awaitingMap = new ArrayDeque<>();
@@ -130,6 +131,7 @@ final class Neighbour {
       stuckSinceNanos = stuck ? stuckSinceNanos : nowNanos;
       stuck = beat.stuck();
       headroom = beat.headroom();
+      idlePercent = beat.idlePercent();
       space = beat.space();
       findsLate = beat.late();
       exitSecret = beat.exitSecret();

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,7 @@ public final class Neighbours {
   private final Patience patience;
   private final Network network;
   private final Headroom headroom;
+  private final IdleAverage idle;
   private final Supplier<DiskSpace.Level> space;
   private final Map<Replica, Neighbour> peers = new LinkedHashMap<>();
   private Set<Replica> wanted = Set.of();
@@ -57,9 +59,11 @@ public final class Neighbours {
       Clock clock,
       Network network,
       Headroom headroom,
+      DoubleSupplier idlePart,
       Supplier<DiskSpace.Level> space) {
     this.space = space;
     this.headroom = headroom;
+    idle = new IdleAverage(idlePart, clock.nowNanos());
     this.self = self;
     this.clock = clock;
     patience = new Patience(clock);
@@ -210,7 +214,8 @@ public final class Neighbours {
             space.get(),
             stuck,
             exitWatch == null ? null : exitWatch.secret(),
-            late));
+            late,
+            idle.percent(now)));
   }
 
   /** Takes a heartbeat, which may have waited here since that time. */
@@ -345,6 +350,15 @@ public final class Neighbours {
   public DiskSpace.Level space(Replica replica) {
     Neighbour peer = peers.get(replica);
     return replica.equals(self) ? space.get() : peer == null ? DiskSpace.Level.AMPLE : peer.space;
+  }
+
+  /** How idle this server's machine has lately been, or a peer's as it last reported, if known. */
+  public @Nullable Integer idlePercent(Replica replica) {
+    if (replica.equals(self)) {
+      return idle.percent(clock.nowNanos());
+    }
+    Neighbour peer = peers.get(replica);
+    return peer == null ? null : peer.idlePercent;
   }
 
   /** The least headroom here and at those peers, as they last reported it. */

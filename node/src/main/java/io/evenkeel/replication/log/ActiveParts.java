@@ -3,6 +3,8 @@ package io.evenkeel.replication.log;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.Rate;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ final class ActiveParts {
 
   /** A delete is small to send, but not to carry out. */
   private static final long LEAST_WRITE_BYTES = 2 << 10;
+
+  /** Some fifty listings a second. */
+  private static final long LOADING_BYTES_PER_SECOND = 400 << 10;
 
   private static final class Lane {
     final long usual;
@@ -62,11 +67,18 @@ final class ActiveParts {
   // Bulks are weighed in bytes, and small requests are counted.
   private final Lane bulks;
   private final Lane small = new Lane(16, 128);
+  private final Rate bulkBytes;
   private long acknowledgedNanos;
 
   ActiveParts(long usualBulkBytes, long nowNanos) {
     bulks = new Lane(usualBulkBytes, 2 * usualBulkBytes);
+    bulkBytes = new Rate(Duration.ofSeconds(3), nowNanos);
     acknowledgedNanos = nowNanos - STALLED;
+  }
+
+  /** Whether bulks pour into the group. */
+  boolean isLoading(long nowNanos) {
+    return bulkBytes.perSecond(nowNanos) >= LOADING_BYTES_PER_SECOND;
   }
 
   /** Returns null if the part may begin. */
@@ -84,6 +96,7 @@ final class ActiveParts {
         part.bulk()
             ? part.ops().stream().mapToLong(op -> Math.max(LEAST_WRITE_BYTES, op.bytes())).sum()
             : 1;
+    bulkBytes.add(nowNanos, part.bulk() ? (double) load : 0);
     var job = new Job(laneOf(part), load, nowNanos);
     job.lane.jobs.add(job);
     job.lane.load += load;

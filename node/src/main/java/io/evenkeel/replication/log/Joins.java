@@ -143,33 +143,45 @@ final class Joins {
         || (link.durable >= mustHold && link.searchable >= mustSearch);
   }
 
-  /** Lets a former member go, or hands the lead to the first member, which spreads the load. */
-  void stepAside() {
+  /** Lets a former member go, or hands the lead to the member that should have it. */
+  void stepAside(boolean loading) {
     host.loop.requireInLoop();
     Group group = member.group();
-    Replica first = group.replicaOn(group.members().getFirst());
     List<Replica> staying =
         group.inSync().stream().filter(replica -> !group.mayRetire(replica.server())).toList();
     if (staying.size() < group.inSync().size()) {
       int leader = Evictions.leaderOf(group, staying);
       member.proposer.change(group, leader, staying, "retiring a former member");
-    } else if (first != null
-        && !first.equals(host.self)
-        && host.neighbours.inTouch(first)
-        && isWarm(first)) {
-      String why = "handing the lead to " + host.name(first.server());
-      member.proposer.change(group, first.server(), staying, why);
+      return;
+    }
+    // Leading where they are the first member spreads the servers' load.
+    Replica first = group.replicaOn(group.members().getFirst());
+    Replica next = first != null && canTakeOver(first) ? first : host.self;
+    if (loading) {
+      List<Replica> able = staying.stream().filter(this::canTakeOver).toList();
+      next = LeadChoice.inLoad(host.self, able, next, host.neighbours::idlePercent);
+    }
+    if (!next.equals(host.self)) {
+      String why = "handing the lead to " + host.name(next.server());
+      member.proposer.change(group, next.server(), staying, why);
     }
   }
 
-  private boolean isWarm(Replica first) {
-    Try joined = tries.get(first);
+  private boolean canTakeOver(Replica replica) {
+    return !replica.equals(host.self)
+        && member.group().members().contains(replica.server())
+        && host.neighbours.inTouch(replica)
+        && isWarm(replica);
+  }
+
+  private boolean isWarm(Replica replica) {
+    Try joined = tries.get(replica);
     if (joined == null) {
       return true;
     }
     long earlierLeads =
-        host.map.groupsOf(first.server()).stream()
-            .filter(each -> each.id() < member.id && each.members().getFirst() == first.server())
+        host.map.groupsOf(replica.server()).stream()
+            .filter(each -> each.id() < member.id && each.members().getFirst() == replica.server())
             .count();
     return host.now() - joined.nanos > WARM_UP + earlierLeads * LEAD_GAP;
   }

@@ -48,7 +48,9 @@ public final class Host {
     index = parts.index();
     slowCommits = new SlowWrites("commit", loop);
     indexWaits = new IndexWaits(loop);
-    neighbours = new Neighbours(self, loop, parts.network(), parts.headroom(), store::space);
+    neighbours =
+        new Neighbours(
+            self, loop, parts.network(), parts.headroom(), parts.idlePart(), store::space);
   }
 
   /**

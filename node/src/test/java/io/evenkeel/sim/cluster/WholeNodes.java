@@ -106,7 +106,8 @@ final class WholeNodes implements AutoCloseable {
                   node, IndexedServer.of(config, self, host, List::of, storage(), clockOf(node)));
               runs.get(node).wiring().start();
             });
-    return new SimServer(node, self, store, null, runs.get(node).wiring().replication(), null);
+    return new SimServer(
+        node, self, store, null, runs.get(node).wiring().replication(), null, null);
   }
 
   SimHttp startRouter(ClusterConfig config, RouterProcess process) {
