@@ -1,6 +1,7 @@
 package io.evenkeel.map;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.procedures.IntIntProcedure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,17 +73,15 @@ public final class Trios {
   }
 
   void count(List<Integer> before, List<Integer> after) {
-    for (int one : before) {
-      for (int other : before) {
+    forEachPair(before, (one, other) -> partners[one].removeFirst(other));
+    forEachPair(after, (one, other) -> partners[one].add(other));
+  }
+
+  private static void forEachPair(List<Integer> members, IntIntProcedure action) {
+    for (int one : members) {
+      for (int other : members) {
         if (one != other) {
-          partners[one].removeFirst(other);
-        }
-      }
-    }
-    for (int one : after) {
-      for (int other : after) {
-        if (one != other) {
-          partners[one].add(other);
+          action.apply(one, other);
         }
       }
     }

@@ -3,6 +3,7 @@ package io.evenkeel.schema.analysis;
 import java.io.Reader;
 import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
@@ -102,18 +103,18 @@ final class Chain extends Analyzer {
 
   @Override
   protected Reader initReader(String field, Reader reader) {
-    Reader filtered = reader;
-    for (CharStep filter : charFilters) {
-      filtered = filter.wrap().apply(filtered);
-    }
-    return filtered;
+    return filtered(reader, _ -> true);
   }
 
   @Override
   protected Reader initReaderForNormalization(String field, Reader reader) {
+    return filtered(reader, CharStep::onPartialWords);
+  }
+
+  private Reader filtered(Reader reader, Predicate<CharStep> applies) {
     Reader filtered = reader;
     for (CharStep filter : charFilters) {
-      filtered = filter.onPartialWords() ? filter.wrap().apply(filtered) : filtered;
+      filtered = applies.test(filter) ? filter.wrap().apply(filtered) : filtered;
     }
     return filtered;
   }
