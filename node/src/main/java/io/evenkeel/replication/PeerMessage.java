@@ -90,6 +90,21 @@ public sealed interface PeerMessage extends Message {
   /** The position that a server's index will show in every search that it answers. */
   record Owing(long position) {}
 
+  /**
+   * Asks one run of an owner to treat a group's committed edits up to a position as a cover does.
+   *
+   * @param keepsUp whether the asker's index has every edit that it knows to be committed
+   */
+  @Since(GiveWay.LEVEL)
+  record GiveWay(int group, long epoch, long toBoot, long position, boolean keepsUp)
+      implements PeerMessage, NodeRequest<GaveWay> {
+    public static final int LEVEL = 17;
+  }
+
+  /** For so long after the request was sent, the same goes for every edit that is committed. */
+  @Since(GiveWay.LEVEL)
+  record GaveWay(long aheadNanos) {}
+
   /** Asks one run of a server for the digest of a part of a group, as of a position in its log. */
   record ReadSlice(int group, long toBoot, long position, GroupSlice.Part part)
       implements PeerMessage, NodeRequest<GroupSlice.Digest> {

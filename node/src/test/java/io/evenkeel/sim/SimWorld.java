@@ -66,6 +66,8 @@ public final class SimWorld {
   private long order;
   private String running = "";
 
+  private boolean carriesLevels = Boolean.getBoolean("sim.levels");
+
   public SimWorld(long seed) {
     this.seed = seed;
     random = new SplittableRandom(seed);
@@ -92,6 +94,11 @@ public final class SimWorld {
       earlier.crash(false);
     }
     return node;
+  }
+
+  /** Has each message raise its receiver to its sender's feature level, as a real frame does. */
+  public void carryLevels() {
+    carriesLevels = true;
   }
 
   public void weather(Weather weather) {
@@ -232,6 +239,9 @@ public final class SimWorld {
     }
     SimNode receiver = nodes.get(to);
     if (receiver != null && receiver.isAlive()) {
+      if (carriesLevels) {
+        receiver.level().raise(sender.level().current());
+      }
       receiver.receive(from, () -> bytes == null ? message : MESSAGES.decode(bytes));
     } else if ((receiver == null || receiver.refusesConnections()) && !isCut(to, from)) {
       sender.refusedBy(to);

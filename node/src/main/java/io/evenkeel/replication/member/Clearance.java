@@ -24,27 +24,34 @@ import org.jspecify.annotations.Nullable;
  * So one that can answer is always left. One that is silent is told, but not waited for, because
  * one failure must make no id unreadable. It {@linkplain Trailing asks a peer} before its next
  * search, so in a set of three the third must have answered.
+ *
+ * <p>A cover need not wait for all that if the owner {@linkplain Precedence gives way} first.
  */
 public final class Clearance {
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final Duration SILENCE = Duration.ofNanos(Timing.UNHEARD);
   private static final Duration TIMEOUT = Duration.ofMillis(250);
-  private static final long GRACE = 100 * Timing.MILLI;
+
+  /** How long an index may lack what another shows, before it refuses searches. */
+  static final long GRACE = 100 * Timing.MILLI;
 
   /** After so many rounds in a row that nobody answers, searches wait no more. */
   private static final int ROUNDS_IN_VAIN = 4;
 
+  /** A share as a search found it in the index. */
+  private record Cover(SearchedShare share, long searchable) {}
+
   private static final class Waiter {
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
     final long position;
-    final boolean search;
+    final @Nullable Cover cover;
     final long sinceNanos;
 
     /** When this member's index was last seen to lack the position. */
     long lackedNanos;
 
-    Waiter(long position, boolean search, long nowNanos) {
-      this.search = search;
+    Waiter(long position, @Nullable Cover cover, long nowNanos) {
+      this.cover = cover;
       this.position = position;
       sinceNanos = nowNanos;
       lackedNanos = nowNanos;
@@ -54,13 +61,15 @@ public final class Clearance {
   private final Member member;
   private final Host host;
   private final GroupLog log;
+  private final Precedence precedence;
   private final List<Waiter> waiters = new ArrayList<>();
   private boolean watching;
   private long promised;
   private int failedRounds;
 
-  Clearance(Member member, GroupLog log) {
+  Clearance(Member member, GroupLog log, Precedence precedence) {
     this.member = member;
+    this.precedence = precedence;
     this.log = log;
     host = member.host;
   }
@@ -88,7 +97,7 @@ public final class Clearance {
 
   /** Completes with whether the committed position was cleared in time. */
   public CompletableFuture<Boolean> await(long position) {
-    return await(position, false);
+    return await(position, null);
   }
 
   /**
@@ -100,30 +109,58 @@ public final class Clearance {
     if (searchable == IndexProgress.NOT_READY) {
       return ShareGuard.NO;
     }
-    long position =
+    long uncleared =
         log.overwrites().awaited(entry -> share.isCoveredIn(entry, host.self.server()), searchable);
-    return position == 0 ? ShareGuard.YES : host.onLoop(() -> await(position, true));
+    if (uncleared == 0) {
+      return ShareGuard.YES;
+    }
+    var cover = new Cover(share, searchable);
+    // An owner that has given way ahead is asked too, so that it goes on doing so.
+    if (precedence.isWorthAsking(share.owner(), uncleared)) {
+      host.loop.execute(() -> precedence.ask(share, this::releaseCovers));
+    }
+    return awaited(cover) == 0 ? ShareGuard.YES : host.onLoop(() -> await(awaited(cover), cover));
   }
 
-  private CompletableFuture<Boolean> await(long position, boolean search) {
+  /** The last edit that the cover has, and that another server may yet answer without; or 0. */
+  private long awaited(Cover cover) {
+    return log.overwrites()
+        .awaited(
+            entry ->
+                cover.share.isEditedIn(
+                    entry,
+                    owner -> owner != host.self.server() && !precedence.gaveWay(owner, entry)),
+            cover.searchable);
+  }
+
+  private void releaseCovers() {
+    complete(waiter -> waiter.cover != null && awaited(waiter.cover) == 0, true);
+    for (Waiter waiter : waiters) {
+      if (waiter.cover != null) {
+        precedence.ask(waiter.cover.share, this::releaseCovers);
+      }
+    }
+  }
+
+  private CompletableFuture<Boolean> await(long position, @Nullable Cover cover) {
     if (position <= log.overwrites().cleared()) {
       return ShareGuard.YES;
     }
-    var waiter = new Waiter(position, search, host.now());
+    var waiter = new Waiter(position, cover, host.now());
     if (!refuseIfCutOff(waiter) || waiters.stream().allMatch(each -> each.position < position)) {
       waiters.add(waiter);
     }
     if (!watching) {
       watching = true;
       // The leader's word mostly comes within the pause, but a cover holds up a whole frame.
-      host.loop.schedule(search ? Duration.ZERO : PAUSE, this::look);
+      host.loop.schedule(cover != null ? Duration.ZERO : PAUSE, this::look);
     }
     return waiter.done;
   }
 
   /** A search has other shares to answer. Its waiter stays, so that the rounds go on. */
   private boolean refuseIfCutOff(Waiter waiter) {
-    return waiter.search && failedRounds >= ROUNDS_IN_VAIN && waiter.done.complete(false);
+    return waiter.cover != null && failedRounds >= ROUNDS_IN_VAIN && waiter.done.complete(false);
   }
 
   private void endRound(boolean cleared, long position) {

@@ -35,6 +35,7 @@ public final class Member implements GroupLog.Observer {
   private GroupLog log;
   private Releases releases;
   private Witnesses witnesses;
+  private Precedence precedence;
   private Clearance clearance;
   private Trailing trailing;
   private volatile @Nullable Pledge pledge;
@@ -112,8 +113,9 @@ public final class Member implements GroupLog.Observer {
     log = opened;
     releases = new Releases(host, id, log.applied());
     witnesses = new Witnesses(this, log);
-    clearance = new Clearance(this, log);
-    trailing = new Trailing(this, log, witnesses);
+    precedence = new Precedence(this, log);
+    clearance = new Clearance(this, log, precedence);
+    trailing = new Trailing(this, log, witnesses, precedence);
   }
 
   public Group group() {
@@ -140,6 +142,10 @@ public final class Member implements GroupLog.Observer {
 
   public Witnesses witnesses() {
     return witnesses;
+  }
+
+  public Precedence precedence() {
+    return precedence;
   }
 
   public Clearance clearance() {

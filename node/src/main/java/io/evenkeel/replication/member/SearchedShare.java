@@ -3,6 +3,7 @@ package io.evenkeel.replication.member;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.store.Overwrites.Logged;
 import io.evenkeel.store.Overwrites.Target;
+import java.util.function.IntPredicate;
 
 /** One owner's listings of an index and a group, as the map that a search names places them. */
 public record SearchedShare(long indexId, long mapVersion, long generation, int owner) {
@@ -15,7 +16,7 @@ public record SearchedShare(long indexId, long mapVersion, long generation, int 
   }
 
   boolean isEditedIn(Logged entry) {
-    return isCoveredIn(entry, -1);
+    return isEditedIn(entry, _ -> true);
   }
 
   /**
@@ -23,10 +24,15 @@ public record SearchedShare(long indexId, long mapVersion, long generation, int 
    * moves, two maps name two owners. Only the new one counts, so the old one acts as a cover.
    */
   boolean isCoveredIn(Logged entry, int server) {
+    return isEditedIn(entry, each -> each != server);
+  }
+
+  /** Whether the entry edits a listing of the share that such a server owns. */
+  boolean isEditedIn(Logged entry, IntPredicate owners) {
     for (Target target : entry.targets()) {
       if (target.indexId() == indexId
           && target.owner().at(generation) == owner
-          && target.owner().server() != server) {
+          && owners.test(target.owner().server())) {
         return true;
       }
     }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain Clearance#promised promised} it, and {@link Timing#UNHEARD} has passed since. So for
  * less than that after an <em>owner</em> logs an edit, or begins a {@linkplain Witnesses poll}, it
  * has missed nothing and need not wait. Promises are not handed on to a new set, so an owner treats
- * an earlier epoch's edits as a cover does. So does one that hears no peer.
+ * an earlier epoch's edits as a cover does. So does one that hears no peer, or has {@linkplain
+ * Precedence given way}.
  */
 public final class Trailing {
   /** Searches wait for it, and are covered meanwhile. A busy member must not seem cut off. */
@@ -36,6 +37,7 @@ public final class Trailing {
   private final Host host;
   private final GroupLog log;
   private final Witnesses witnesses;
+  private final Precedence precedence;
   private final IndexGoals goals;
 
   /** Guarded by this. */
@@ -47,10 +49,11 @@ public final class Trailing {
    */
   private volatile long failedEpoch;
 
-  Trailing(Member member, GroupLog log, Witnesses witnesses) {
+  Trailing(Member member, GroupLog log, Witnesses witnesses, Precedence precedence) {
     this.member = member;
     this.log = log;
     this.witnesses = witnesses;
+    this.precedence = precedence;
     host = member.host;
     goals = new IndexGoals(member);
   }
@@ -91,6 +94,7 @@ public final class Trailing {
               entry ->
                   share.isCoveredIn(entry, host.self.server())
                       || entry.point().epoch() != epoch
+                      || precedence.gaveWay(entry)
                       || entry.point().position() <= shownHere);
       long overdue = lastEdit(lacked, entry -> askedNanos - entry.nanos() >= TRUST);
       return overdue <= covered

@@ -8,6 +8,8 @@ import io.evenkeel.replication.ClientMessage;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.PeerMessage.AskCommit;
+import io.evenkeel.replication.PeerMessage.GaveWay;
+import io.evenkeel.replication.PeerMessage.GiveWay;
 import io.evenkeel.replication.PeerMessage.KnownCommit;
 import io.evenkeel.replication.PeerMessage.Owe;
 import io.evenkeel.replication.PeerMessage.Owing;
@@ -167,6 +169,16 @@ public final class Reads implements ShareGuard {
       throw WriteErrors.unreadable(ask.group()); // Around a split, another copy may have the id.
     }
     return completedFuture(member.clearance().owe(ask));
+  }
+
+  /** Answers a cover that holds an edit of this server's listings. Call it on the loop. */
+  public CompletableFuture<GaveWay> giveWay(GiveWay ask) {
+    Member member = ask.toBoot() == host.self.bootId() ? members.get(ask.group()) : null;
+    Standing standing = member == null ? null : member.standing();
+    if (member == null || standing == null || standing.epoch() != ask.epoch()) {
+      throw WriteErrors.unreadable(ask.group());
+    }
+    return completedFuture(member.precedence().giveWay(ask));
   }
 
   /** Gives a page that has every write shown before the call. Call it on the loop. */

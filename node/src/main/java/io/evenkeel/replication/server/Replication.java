@@ -18,6 +18,7 @@ import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.replication.PeerMessage.AskCommit;
 import io.evenkeel.replication.PeerMessage.AskReadyToSplit;
+import io.evenkeel.replication.PeerMessage.GiveWay;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.PeerMessage.Heartbeat;
@@ -111,6 +112,7 @@ public final class Replication implements ShareGuard, Mover {
     parts.calls().serve(ScanGroup.class, loop, reads::scan);
     parts.calls().serve(AskCommit.class, loop, reads::testify);
     parts.calls().serve(Owe.class, loop, reads::owe);
+    parts.calls().serve(GiveWay.class, loop, reads::giveWay);
     parts
         .calls()
         .serve(AskReadyToSplit.class, loop, ask -> completedFuture(groups.isReadyToSplit(ask)));

@@ -23,6 +23,11 @@ class FaultSimulationTest {
     assertThat(seeds.tally.of(Tally.SUPERSEDED)).isGreaterThan(3L * SEEDS);
   }
 
+  @Test
+  void soItDoesAtTheNewestFeatureLevel() {
+    assertSoundAndBusy(Seeds.run(Run::withLevelsRising, SEEDS, SEEDS));
+  }
+
   private static void assertSoundAndBusy(Seeds seeds) {
     assertThat(seeds.failures).isEmpty();
     for (String work :

@@ -27,6 +27,13 @@ final class Run extends SeededRun {
     return new Run(seed, trace, true);
   }
 
+  /** Without this, servers go on speaking the oldest feature level. */
+  static Run withLevelsRising(long seed, Consumer<String> trace) {
+    var run = new Run(seed, trace, true);
+    run.cluster.world.carryLevels();
+    return run;
+  }
+
   private Run(long seed, Consumer<String> trace, boolean lateWrites) {
     super(seed, trace, _ -> null);
     this.lateWrites = lateWrites;
