@@ -13,6 +13,6 @@ Kind: wrong answer
 
 A copy that runs only while the original is down is [the same run as a return from a standby site](../log-timelines.md#what-only-the-operator-can-tell). At first its moments were restored, and the reply named the period. They now get a 409 that names both histories, unless the request has `include_given_up`.
 
-**Test.** `LogAfterOldDisksTest.soDoesAMomentInThatPeriodAndNoOther`. `LogBesideACopyTest.anOriginalThatRestartsJustAfterACopyBeganKeepsItsLog`, `aMomentAtWhichACopyShippedUnnoticedIsRefused`, `aSnapshotThatACopyHasFinishedIsRefused`, `aLastRoundOfTheOriginalIsNotMixedWithTheCopys`, `aCopyThatRanOnlyWhileItsOriginalWasDownSuppliesNoMoment` with its twin `aClusterThatRanOnOlderDisksMeanwhileSuppliesThoseMoments`, and `aCopyFromOlderDisksMakesNoMomentOfTheOriginalDoubtful`.
+**Test.** `LogAfterOldDisksTest.soDoesAMomentInThatPeriodAndNoOther`. `LogBesideACopyTest.anOriginalThatRestartsJustAfterACopyBeganKeepsItsLog`, `aMomentAtWhichACopyShippedUnnoticedIsRefused`, `aSnapshotThatACopyHasFinishedIsRefused`, `aLastRoundOfTheOriginalIsNotMixedWithTheCopys`, `aCopyThatRanOnlyWhileItsOriginalWasDownSuppliesNoMoment` with its twin `aClusterThatRanOnOlderDisksMeanwhileSuppliesThoseMoments`, and `aCopyFromOlderDisksMakesNoMomentOfTheOriginalDoubtful`. `CopiedClusterIT` has the command, on real processes.
 
 **Cost.** To roll forward after a return to old disks takes that option.
