@@ -103,6 +103,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Two indexes, or one with a mask](serving-and-standby.md)
 - [Confirming hits cheaply](confirming-hits.md)
 - [Covers, and showing the version that was searched](covers-and-versions.md)
+- [Owners give way to their covers](giving-way.md)
 - [Finding wrong answers, and the `jobs` analyzer](matching-opensearch.md)
 - [Highlighting](highlighting.md)
 - [Nested objects](nested-objects.md)
@@ -159,6 +160,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Twelve and forty-eight machines](forty-eight-machines.md)
 - [Forty-eight machines again](forty-eight-machines-again.md)
 - [Forty-eight machines, with hedges from slack](forty-eight-machines-hedged.md)
+- [Four hundred million listings](four-hundred-million.md)
 - [288 servers and 50 routers](two-hundred-and-eighty-eight-servers.md), [again](two-hundred-and-eighty-eight-servers-again.md), [a third time](two-hundred-and-eighty-eight-servers-a-third-time.md), and [the run for rate](the-run-for-rate.md)
 - [The run for width](the-run-for-width.md): 2,000 servers
 - [A forecast for 2,000 servers](forecast.md)

@@ -1,0 +1,31 @@
+# Owners give way to their covers
+
+**Problem.** On [36 machines](four-hundred-million.md#a-trial-of-width) with 139 writes a second for each server, the typical search took 100 to 260 ms, and 40 to 130 of those were a server's wait for edits. Without writes that wait was 0.2 ms.
+Earlier runs had 20 writes a second for each server, and had [cleared the waits for edits](slow-frames.md) of blame. We had put the tail down to servers' queues, which were 1 to 9 ms here.
+
+The waiting servers were not the slow ones. They shared groups with a machine that had lost 60% of its CPU, and whose index trailed by 0.5 to 1 s.
+By [rule 4](covers-and-versions.md#the-rules), a cover held its answer until every member's index had the edit, or for 100 ms of grace. Each new edit began a new grace. So going round the slow machine cost 80 ms a frame, and so did any hedge in its groups, even for a healthy owner.
+
+| Option | A cover's wait | Why not, or why |
+|---|---|---|
+| No grace | The slowest member's round trip | Every hedge would make healthy members refuse, and the refusals would need more covers. |
+| Excuse a trailing index after 30 ms, not 2.5 s | The leader's next word | Under a bulk of edits some index always trails, and its shares would be covered for as long. |
+| A cover searches an older snapshot | None | The owner tells nobody what it has shown, so the cover cannot know which. |
+| Ask the owner alone | The owner's round trip, once for each edit | Chosen. The third member already waits for a committed edit that it lacks, so its word adds nothing. |
+| The owner also gives way 500 ms ahead | None | Chosen for an owner that has trailed by the grace, since its round trip is slow too. |
+
+An owner that gives way treats those edits as a cover does: it waits for its index, and refuses after the grace. Giving way ahead is safe because a commit needs every member's log. An edit that a cover shows within the 500 ms was therefore logged by the owner within them.
+
+**A trap that we designed round.** An owner that waits gets hedged, and each hedge asks it to give way again. If every index trails, as under a bulk of edits, that would feed itself, and searches would wait for the covers' indexes where the owner could have answered at once.
+So it gives way ahead only when it is in debt and the cover keeps up.
+
+The old rounds still run beside this, for gets, for a silent owner and below level 17.
+
+| `GivingWayTest`, in simulated time | Before | After |
+|---|--:|--:|
+| A cover's wait when the third member's index stalls | 103 ms | One round trip |
+| When the owner's does | 103 ms for each edit | One round trip twice, and then none |
+
+Without the owner's half of the rule, its random test sees searches go back.
+
+**Found on the way.** Simulated messages carried no feature level, so simulated servers stayed at level 16, and the fault simulator had run little of level 17. It now has a run in which levels rise.
