@@ -3,6 +3,7 @@ package io.evenkeel.replication;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.replication.PeerMessage.GiveWay;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,6 +84,58 @@ class GivingWayTest {
     assertThat(waiting).isNotDone();
     rig.server(owner).index().resume();
     assertThat(rig.await(waiting)).isEqualTo("new");
+  }
+
+  /** The third member's index keeps the edit from being cleared. */
+  private String editThatOnlyTheThirdLacks() {
+    rig.server(third).index().stall(false);
+    return edit();
+  }
+
+  @Test
+  void anOwnerStillGoesFirstOnEditsThatTheCoverLacksToo() {
+    String shown = editThatOnlyTheThirdLacks();
+    rig.server(owner).index().stall(false);
+    rig.drop(Append.class, third);
+    String later = edit();
+
+    assertCoveredAfterOneRoundTrip(shown);
+    rig.heal();
+    rig.until(() -> requireNonNull(rig.stored(owner, later)).version() > 1);
+    assertThat(search(owner, later)).isEqualTo("old");
+  }
+
+  @Test
+  void anOwnerThatLacksOnlyNewListingsRefusesNothing() {
+    String id = editThatOnlyTheThirdLacks();
+    rig.server(owner).index().stall(false);
+    rig.send(rig.op("another", "new"));
+    rig.run(0.03);
+
+    assertCoveredAfterOneRoundTrip(id);
+    rig.run(0.2);
+    assertThat(search(owner, id)).isEqualTo("new");
+  }
+
+  @Test
+  void anIndexThatIsBeingBuiltMakesTheOthersGiveNoWayAhead() {
+    rig.server(owner).index().addUnreadyIndex();
+    assertCoveredAfterOneRoundTrip(editThatOnlyTheThirdLacks());
+    rig.server(owner).index().stall(false);
+
+    assertThat(search(owner, edit())).isEqualTo("old");
+  }
+
+  @Test
+  void anOwnerThatNoLongerTrailsFarAnswersAgainUnderAStreamOfEdits() {
+    rig.server(owner).index().lagBy(Duration.ofMillis(70));
+    trailFar();
+    rig.server(owner).index().resume();
+    while (edits < 40) {
+      assertThat(search(cover, edit())).isEqualTo("new");
+    }
+
+    assertThat(rig.canAnswer(owner, 0)).isTrue();
   }
 
   private void trailFar() {

@@ -50,6 +50,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private boolean anotherIsUnready;
   private boolean redefined;
   private int opening = -1;
+  private Duration lag = Duration.ZERO;
 
   public SimIndex(Loop loop, RecordReader store, MapSource maps) {
     this.loop = loop;
@@ -93,6 +94,11 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   public void stall(boolean admitted) {
     stalled = true;
     admitsStall = admitted;
+  }
+
+  /** Takes every change so much later from now on, so that under a stream it never catches up. */
+  public void lagBy(Duration lag) {
+    this.lag = lag;
   }
 
   /** As an admitted stall, but it keeps reporting that it is at work. */
@@ -154,7 +160,14 @@ public final class SimIndex implements ChangeListener, IndexProgress {
 
   @Override
   public void applied(int group, LogPoint point, List<Change> changes) {
-    long position = point.position();
+    if (lag.isZero()) {
+      take(group, point.position(), changes);
+    } else {
+      loop.schedule(lag, () -> take(group, point.position(), changes));
+    }
+  }
+
+  private void take(int group, long position, List<Change> changes) {
     Held held = requireNonNull(groups.get(group));
     if (!held.reset && position > held.applied) {
       assertThat(position).as("the next position of group " + group).isEqualTo(held.applied + 1);

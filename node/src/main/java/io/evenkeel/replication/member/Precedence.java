@@ -5,12 +5,14 @@ import io.evenkeel.replication.PeerMessage.GaveWay;
 import io.evenkeel.replication.PeerMessage.GiveWay;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.Overwrites.Logged;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Lets a cover show an edit before its owner does, on the word of that owner alone.
@@ -25,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class Precedence {
   private static final long AHEAD = 500 * Timing.MILLI;
+  private static final long LONG_AGO = Long.MAX_VALUE / 2;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** The edits of earlier epochs, and an epoch's own up to a position or logged before a time. */
@@ -79,15 +82,17 @@ public final class Precedence {
   }
 
   /**
-   * Asks a share's owner to give way on what this member's index shows, and then runs the task.
-   * Nothing follows if it does not, or is being asked already.
+   * Asks a share's owner to give way on the edits that this member's index shows, and then runs the
+   * task. Nothing follows if it does not, or is being asked already.
    */
   void ask(SearchedShare share, Runnable then) {
     host.loop.requireInLoop();
     int owner = share.owner();
     Replica peer = member.group().replicaOn(owner);
-    long position = share.searchable(member);
+    long searchable = share.searchable(member);
+    long position = log.overwrites().awaited(share::isEditedIn, searchable);
     if (peer == null
+        || position == 0
         || !isWorthAsking(owner, position)
         || host.parts.network().level().current() < GiveWay.LEVEL
         || !asking.add(owner)) {
@@ -95,7 +100,7 @@ public final class Precedence {
     }
     long epoch = member.group().epoch();
     long sentNanos = host.now();
-    boolean keepsUp = log.overwrites().last(position, log.committed(), _ -> true) == 0;
+    boolean keepsUp = log.overwrites().last(searchable, log.committed(), _ -> true) == 0;
     var request = new GiveWay(member.id, epoch, peer.bootId(), position, keepsUp);
     var _ =
         host.parts
@@ -121,16 +126,24 @@ public final class Precedence {
   public GaveWay giveWay(GiveWay ask) {
     host.loop.requireInLoop();
     long now = host.now();
-    long searchable = member.searchable();
-    boolean trailsFar = ask.keepsUp() && !member.releases().debt().isMet(searchable, now);
+    long searchable = host.index.readyPosition(member.id);
+    boolean trailsFar = ask.keepsUp() && trailsFar(searchable, ask.position(), now);
     long ahead = trailsFar ? AHEAD : 0;
-    var way = new Way(ask.epoch(), ask.position(), now + Timing.promise(ahead));
-    ways.merge(host.self.server(), way, Way::join);
+    long until = trailsFar ? now + Timing.promise(ahead) : now - LONG_AGO;
+    ways.merge(host.self.server(), new Way(ask.epoch(), ask.position(), until), Way::join);
     if (searchable < ask.position()) {
       Releases releases = member.releases();
       Duration grace = Duration.ofNanos(trailsFar ? 0 : Clearance.GRACE);
       host.loop.schedule(grace, () -> releases.owe(ask.position()));
     }
     return new GaveWay(ahead);
+  }
+
+  /** A debt alone proves nothing, since the last request may have made it a moment ago. */
+  private boolean trailsFar(long searchable, long position, long now) {
+    Predicate<Logged> isOld = entry -> now - entry.nanos() >= Clearance.GRACE;
+    return searchable == IndexProgress.NOT_READY
+        || (!member.releases().debt().isMet(searchable, now)
+            && log.overwrites().last(searchable, position, isOld) != 0);
   }
 }
