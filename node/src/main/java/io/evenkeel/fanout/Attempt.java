@@ -267,7 +267,16 @@ final class Attempt {
   private void postponeOrGiveUp(Share share) {
     postponedAtNanos = gather.ageNanos();
     firstPostponedAtNanos = Math.min(firstPostponedAtNanos, postponedAtNanos);
+    if (waitsForOutages()) {
+      peers.outages.meet(gather.frame.indexId(), share);
+    }
     (isHopeless(share) ? givenUp : postponed).add(share);
+  }
+
+  private boolean isHopeless(Share share) {
+    return !waitsForOutages()
+        || peers.outages.hasLasted(gather.frame.indexId(), share)
+        || waitedNanos(share) >= peers.detector.patienceNanos();
   }
 
   /**
@@ -275,12 +284,9 @@ final class Attempt {
    * which to search again. A share that a relay left out has been waited for already. A full queue
    * is no outage.
    */
-  private boolean isHopeless(Share share) {
-    return ((gather.outdated || peers.map().hasDeleted(gather.frame.indexId())) && hasNewerMap())
-        || gather.cut.tiers() > 0
-        || gather.metFullQueue
-        || peers.outages.meet(gather.frame.indexId(), share)
-        || waitedNanos(share) >= peers.detector.patienceNanos();
+  private boolean waitsForOutages() {
+    boolean outdated = gather.outdated || peers.map().hasDeleted(gather.frame.indexId());
+    return !(outdated && hasNewerMap()) && gather.cut.tiers() == 0 && !gather.metFullQueue;
   }
 
   /**

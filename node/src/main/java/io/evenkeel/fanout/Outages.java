@@ -31,8 +31,8 @@ final class Outages {
     this.detector = detector;
   }
 
-  /** Notes that the share has no candidate left, and tells whether that has lasted. */
-  boolean meet(long indexId, Share share) {
+  /** Notes that the share has no candidate left. */
+  void meet(long indexId, Share share) {
     var key = new Key(indexId, share);
     long now = clock.nowNanos();
     while (!outages.isEmpty()
@@ -41,7 +41,15 @@ final class Outages {
     }
     Outage known = outages.getOrDefault(key, new Outage(now, now));
     outages.putLast(key, new Outage(known.firstMetNanos, now));
-    return now - known.firstMetNanos >= detector.patienceNanos();
+  }
+
+  /** Whether the share is in an outage that is no longer worth waiting for. */
+  boolean hasLasted(long indexId, Share share) {
+    Outage known = outages.get(new Key(indexId, share));
+    long now = clock.nowNanos();
+    return known != null
+        && now - known.lastMetNanos < FORGOTTEN_NANOS
+        && now - known.firstMetNanos >= detector.patienceNanos();
   }
 
   /** Ends any outage of those shares, so that the next is waited for afresh. */
