@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request for some shares. If it is overdue, a second {@link Attempt} at the same shares races
  * it. The first answer counts, and the shares that it leaves out are asked for elsewhere. A request
- * is never taken back, so work cannot be passed round for ever.
+ * that can still count is never taken back, so work cannot be passed round for ever.
  */
 final class Ask {
   private static final Counter HEDGED =
@@ -208,10 +208,24 @@ final class Ask {
     }
   }
 
+  /** Call it once its outcome cannot count. */
+  void cancel() {
+    peers.loop.requireInLoop();
+    exchange.cancel();
+    dropSecond();
+  }
+
+  private void dropSecond() {
+    if (second != null) {
+      second.cancel();
+      second = null;
+    }
+  }
+
   private void take(Reply got) {
     open = false;
     answered = true;
-    second = null;
+    dropSecond();
     exchange.accept(got, Kind.SEARCH);
     peers.outages.answered(gather.frame.indexId(), shares, got.leftOut());
     gather.failed(address, got.leftOut(), false);

@@ -113,6 +113,11 @@ final class Attempt {
     leftOut.addAll(givenUp);
   }
 
+  /** Spares the servers what they have yet to search of it. */
+  void cancel() {
+    asks.forEach(Ask::cancel);
+  }
+
   boolean isComplete() {
     List<Share> leftOut = new ArrayList<>();
     collect(new ArrayList<>(), leftOut);

@@ -40,6 +40,7 @@ final class Exchange {
   private FailureDetector.@Nullable Debt debt;
   private @Nullable Reply reply;
   private boolean ended;
+  private boolean cancelled;
 
   /** It is for {@code firstServer}, or for the range that begins with it. */
   Exchange(Gather gather, Address to, int firstServer) {
@@ -208,7 +209,8 @@ final class Exchange {
   /** Tells a receiver that has not replied that nobody waits any longer. */
   void cancel() {
     peers.loop.requireInLoop();
-    if (!ended) {
+    if (!ended && !cancelled) {
+      cancelled = true;
       var _ =
           peers.calls.call(
               to, new Protocol.Cancel(number, gather.frame.costly()), FanOut.LONGEST_WAIT);

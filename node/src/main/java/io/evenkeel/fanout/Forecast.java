@@ -123,7 +123,8 @@ final class Forecast {
         schedule.relieve(
             peers.map(),
             own,
-            server -> isFit(server, avoided) && hasTime(server, withinNanos),
+            server -> isFit(server, avoided),
+            server -> hasTime(server, withinNanos),
             byNanos);
     covers.forEach(cover -> standIns.put(cover.share(), cover.server()));
     peers.get(owner).covered += covers.isEmpty() ? 0 : 1;

@@ -107,6 +107,7 @@ final class Rota {
                 map,
                 cut.sharesOf(each.shift.server),
                 id -> shifts.containsKey(id) && shifts.get(id).rest == 0,
+                _ -> true,
                 Double.MAX_VALUE));
       }
     }

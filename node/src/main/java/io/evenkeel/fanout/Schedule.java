@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntDoubleHashMap;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ColdStandby;
+import io.evenkeel.runtime.Tunable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -14,9 +15,15 @@ import java.util.function.IntToDoubleFunction;
 
 /** When each server would finish, in any unit of time, as covers are added to its work. */
 final class Schedule {
-  // What a cover costs, against a search of the server's own shares: one pass, and each share.
-  private static final double PASS_WORK = 0.4;
-  private static final double SHARE_WORK = 0.05;
+  /**
+   * What a cover of one share costs, against a search of the server's own shares. That is 45% with
+   * 200,000 listings a server, and 20% with 1.4M. See journal/groups-of-slow-servers.md.
+   */
+  private static final double COVER_WORK = Tunable.number("coverPercent", 45) / 100;
+
+  // Its parts: one pass, and each share.
+  private static final double PASS_WORK = COVER_WORK * 8 / 9;
+  private static final double SHARE_WORK = COVER_WORK / 9;
 
   private final IntToDoubleFunction finishAtFirst;
   private final IntToDoubleFunction ownTime;
@@ -54,8 +61,12 @@ final class Schedule {
 
   /** Notes that the server takes one of those shares. */
   void cover(int server, CoverChoice covers) {
-    add(server, SHARE_WORK + (covers.has(server) ? 0 : PASS_WORK));
+    add(server, workOfNext(server, covers));
     covers.add(server);
+  }
+
+  private static double workOfNext(int server, CoverChoice covers) {
+    return SHARE_WORK + (covers.has(server) ? 0 : PASS_WORK);
   }
 
   private void add(int server, double work) {
@@ -65,8 +76,13 @@ final class Schedule {
   /**
    * Gives all of one owner's shares to fit neighbours, if they would be done by then. Otherwise it
    * gives none, since one share costs the owner nearly as much as all.
+   *
+   * <p>Some group may have no other member with time. Those with queues then take a few shares, if
+   * that is less work than the owner is saved and they would still finish before it.
    */
-  List<Cover> relieve(ClusterMap map, List<Share> shares, IntPredicate fit, double by) {
+  List<Cover> relieve(
+      ClusterMap map, List<Share> shares, IntPredicate fit, IntPredicate hasTime, double by) {
+    double queuedWork = 0;
     var choice = new CoverChoice(map, shares);
     IntDoubleHashMap before = finishes.clone();
     List<Cover> covers = new ArrayList<>();
@@ -77,8 +93,12 @@ final class Schedule {
               .filter(
                   server -> !ColdStandby.isCold(server, map.group(share.group()), share.owner()))
               .min(soonest(choice));
+      boolean queued = best.isPresent() && !hasTime.test(best.get());
+      queuedWork += queued ? workOfNext(best.get(), choice) : 0;
       best.ifPresent(server -> cover(server, choice));
-      if (best.isEmpty() || finishOf(best.get()) >= by) {
+      if (best.isEmpty()
+          || queuedWork >= 1
+          || finishOf(best.get()) >= (queued ? finishOf(share.owner()) : by)) {
         finishes.clear();
         finishes.putAll(before);
         return List.of();
