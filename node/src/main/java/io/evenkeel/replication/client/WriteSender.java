@@ -29,7 +29,6 @@ import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -37,7 +36,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -45,58 +43,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets parts to their groups' leaders, and retries each until it is acknowledged, refused or past
- * hope. Each group has its own window, so one that is stalled holds up no other.
+ * hope. They start as their {@link Windows} allow.
  */
 final class WriteSender {
-  private static final long WINDOW_BYTES = 512 << 10;
   private static final long ATTEMPT_BYTES = 256 << 10;
   private static final long ASK_AGAIN = 200 * Timing.MILLI;
-
-  /** A queue that has stood this long, with its group at work, is no mere burst. */
-  private static final long STANDING = 2 * Timing.SECOND;
-
-  // Such a queue takes no new request while this many wait in all. Clients that wait for their
-  // replies seldom have more under way, and a small cluster stores them in seconds.
-  private static final long MOST_QUEUED_BULK_WRITES = 20_000;
-  private static final long MOST_QUEUED_SMALL_PARTS = 2_000;
-
-  /**
-   * Small requests have a window of their own, so that bulks that have to wait do not hold them.
-   */
-  private record Lane(int group, boolean bulk) {}
-
-  private static final class Window {
-    final ArrayDeque<PendingPart> waiting = new ArrayDeque<>();
-    long bytes;
-
-    /** When a part was last refused because the leader stayed busy. */
-    OptionalLong shedNanos = OptionalLong.empty();
-
-    OptionalLong acknowledgedNanos = OptionalLong.empty();
-
-    /**
-     * Since when acknowledgements have come without a stall, such as a failover or a wait for room.
-     */
-    long flowingSinceNanos;
-
-    void acknowledged(boolean whole, long nowNanos) {
-      flowingSinceNanos = whole && flows(nowNanos) ? flowingSinceNanos : nowNanos;
-      acknowledgedNanos = OptionalLong.of(nowNanos);
-    }
-
-    /** Whether parts wait long although the group has been at work all the while. */
-    boolean hasStandingQueue(long nowNanos) {
-      return !waiting.isEmpty()
-          && flows(nowNanos)
-          && nowNanos - flowingSinceNanos > STANDING
-          && nowNanos - waiting.getFirst().createdNanos > STANDING;
-    }
-
-    private boolean flows(long nowNanos) {
-      return acknowledgedNanos.isPresent()
-          && nowNanos - acknowledgedNanos.getAsLong() < Timing.LEASE;
-    }
-  }
 
   private final Loop loop;
   private final Network network;
@@ -107,13 +58,11 @@ final class WriteSender {
   private final SlowWrites slowWrites;
   private final LeaderDetours detours = new LeaderDetours();
   private final long router;
-  private final Map<Lane, Window> windows = new HashMap<>();
+  private final Windows windows;
   private final Map<RequestId, PendingPart> active = new LinkedHashMap<>();
   private final Set<PendingPart> unsent = new LinkedHashSet<>();
   private final Map<Address, Long> askedNanos = new HashMap<>();
   private long nextNumber;
-  private long queuedBulkWrites;
-  private long queuedSmallParts;
   private boolean flushDue;
   private boolean sweeping;
   private volatile boolean swamped;
@@ -125,6 +74,7 @@ final class WriteSender {
     this.loop = loop;
     this.network = network;
     this.maps = maps;
+    windows = new Windows(loop, this::start);
     clocks = new ServerClocks(loop);
     slowWrites = new SlowWrites("write", loop);
     router = loop.random().nextLong();
@@ -247,25 +197,18 @@ final class WriteSender {
             seal);
     long now = loop.nowNanos();
     var pending = new PendingPart(part, 0, permit, new History(false, 0, now, now), now);
-    start(pending);
+    windows.start(pending);
     sweepSoon();
     return pending.results;
   }
 
   private PendingPart send(Part part, long bytes, Permit permit, History history) {
     var pending = new PendingPart(part, bytes, permit, history, loop.nowNanos());
-    Window window = windowOf(pending);
-    boolean crowded =
-        part.bulk()
-            ? queuedBulkWrites >= MOST_QUEUED_BULK_WRITES
-            : queuedSmallParts >= MOST_QUEUED_SMALL_PARTS;
-    if (history.first() && crowded && window.hasStandingQueue(loop.nowNanos())) {
+    if (history.first() && windows.isCrowdedFor(pending)) {
       pending.fail(WriteErrors.refused(part.group(), Obstacle.BUSY));
       return pending;
     }
-    window.waiting.add(pending);
-    countQueued(part, 1);
-    fill(window);
+    windows.add(pending);
     sweepSoon();
     return pending;
   }
@@ -281,38 +224,11 @@ final class WriteSender {
     var request = new RequestId(router, nextNumber++);
     PendingPart inquiry =
         whole.continuedBy(whole.part.inquiry(request, half, depth), loop.nowNanos());
-    active.put(request, inquiry);
-    sendSoon(inquiry);
+    start(inquiry);
     return inquiry.results;
   }
 
-  private void countQueued(Part part, long step) {
-    if (part.bulk()) {
-      queuedBulkWrites += step * part.ops().size();
-    } else {
-      queuedSmallParts += step;
-    }
-  }
-
-  private void fill(Window window) {
-    while (window.bytes < WINDOW_BYTES && !window.waiting.isEmpty()) {
-      PendingPart pending = window.waiting.remove();
-      countQueued(pending.part, -1);
-      long patience = window.flows(loop.nowNanos()) ? Timing.LONGEST_WRITE : Timing.WRITE_DEADLINE;
-      if (pending.permit.state() == Permit.State.ENDED) {
-        pending.fail(WriteErrors.unwanted());
-      } else if (loop.nowNanos() - pending.createdNanos > patience) {
-        pending.fail(WriteErrors.refused(pending.part.group(), Obstacle.OVERLOADED));
-      } else {
-        start(pending);
-      }
-    }
-  }
-
   private void start(PendingPart pending) {
-    pending.windowBytes = pending.bytes;
-    windowOf(pending).bytes += pending.bytes;
-    pending.start(loop.nowNanos());
     active.put(pending.part.request(), pending);
     sendSoon(pending);
   }
@@ -328,14 +244,7 @@ final class WriteSender {
     slowWrites.note(loop.nowNanos() - pending.calledNanos, () -> account(pending));
     active.remove(pending.part.request());
     unsent.remove(pending);
-    leaveWindow(pending);
-  }
-
-  private void leaveWindow(PendingPart pending) {
-    Window window = windowOf(pending);
-    window.bytes -= pending.windowBytes;
-    pending.windowBytes = 0;
-    fill(window);
+    windows.leave(pending);
   }
 
   private void sendSoon(PendingPart pending) {
@@ -427,9 +336,7 @@ final class WriteSender {
               commits.note(done.commit(), pending.part.depth());
               reminders.note(done.commit());
             }
-            windowOf(pending)
-                .acknowledged(
-                    !done.receipt().items().contains(Receipt.Item.DEFERRED), loop.nowNanos());
+            windows.acknowledged(pending, !done.receipt().items().contains(Receipt.Item.DEFERRED));
             finish(pending);
             pending.acknowledge(done);
           }
@@ -451,14 +358,14 @@ final class WriteSender {
                     reply.attempt().number(),
                     early ? Obstacle.NOT_LEADER : obstacle,
                     loop.nowNanos());
-            if (obstacle == Obstacle.BUSY) {
-              crowdedOut(pending);
+            if (obstacle == Obstacle.BUSY && windows.sheds(pending)) {
+              review(pending);
             }
             pending.sealed =
                 obstacle == Obstacle.OVERLOADED
                     && Seal.indexesIn(maps.current().registry()).contains(pending.part.indexId());
             if (pending.sealed) {
-              leaveWindow(pending); // Its leader keeps none of it, and other indexes must go on.
+              windows.leave(pending); // Its leader keeps none of it, and other indexes must go on.
             }
             // The sweep takes those that pause for longer, and so sends them together.
             if (pause < Timing.TICK.toNanos()) {
@@ -469,23 +376,6 @@ final class WriteSender {
       }
     }
     flushSoon();
-  }
-
-  private Window windowOf(PendingPart pending) {
-    return windows.computeIfAbsent(
-        new Lane(pending.part.group(), pending.part.bulk()), _ -> new Window());
-  }
-
-  private void crowdedOut(PendingPart pending) {
-    long now = loop.nowNanos();
-    Window window = windowOf(pending);
-    pending.crowdedOut(
-        window.shedNanos.isPresent() && now - window.shedNanos.getAsLong() < PendingPart.BURST,
-        now);
-    if (pending.isShed()) {
-      window.shedNanos = OptionalLong.of(now);
-      review(pending);
-    }
   }
 
   /** Without a reading nothing is sent, so later writes can be refused and not left unknown. */
@@ -501,18 +391,9 @@ final class WriteSender {
     return swamped;
   }
 
-  private boolean mostGroupsQueueBulks() {
-    long now = loop.nowNanos();
-    long queuing =
-        windows.entrySet().stream()
-            .filter(each -> each.getKey().bulk && each.getValue().hasStandingQueue(now))
-            .count();
-    return 2 * queuing > maps.current().groups().size();
-  }
-
   private void sweep() {
     review();
-    swamped = queuedBulkWrites >= MOST_QUEUED_BULK_WRITES * 3 / 4 && mostGroupsQueueBulks();
+    swamped = windows.areSwamped(maps.current().groups().size());
     sweeping = !active.isEmpty();
     if (sweeping) {
       loop.schedule(Timing.TICK, this::sweep);
