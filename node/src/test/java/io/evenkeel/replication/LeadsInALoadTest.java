@@ -49,6 +49,19 @@ class LeadsInALoadTest {
   }
 
   @Test
+  void aLoadThatSlowsDoesNotSendItBack() {
+    setIdle(0.1, 0.35, 0.5);
+    loadFor(10);
+
+    for (int second = 0; second < 20; second++) {
+      sendBulk();
+      rig.run(1);
+    }
+
+    assertThat(rig.leader()).isEqualTo(idlest);
+  }
+
+  @Test
   void aStandInThatFillsUpPassesItOn() {
     setIdle(0.05, 0.45, 0.5);
     loadFor(10);
@@ -89,13 +102,17 @@ class LeadsInALoadTest {
   }
 
   private void loadFor(int seconds) {
-    String text = "x".repeat(4_000);
     for (int i = 0; i < seconds * BULKS_PER_SECOND; i++) {
-      String prefix = bulks.size() + "-";
-      bulks.add(
-          rig.router.write(
-              IntStream.range(0, BULK).mapToObj(n -> rig.op(prefix + n, text)).toList()));
+      sendBulk();
       rig.run(1.0 / BULKS_PER_SECOND);
     }
+  }
+
+  private void sendBulk() {
+    String text = "x".repeat(4_000);
+    String prefix = bulks.size() + "-";
+    bulks.add(
+        rig.router.write(
+            IntStream.range(0, BULK).mapToObj(n -> rig.op(prefix + n, text)).toList()));
   }
 }

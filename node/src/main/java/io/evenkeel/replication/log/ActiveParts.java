@@ -24,9 +24,6 @@ final class ActiveParts {
   /** A delete is small to send, but not to carry out. */
   private static final long LEAST_WRITE_BYTES = 2 << 10;
 
-  /** Some fifty listings a second. */
-  private static final long LOADING_BYTES_PER_SECOND = 400 << 10;
-
   private static final class Lane {
     final long usual;
     final long most;
@@ -76,9 +73,9 @@ final class ActiveParts {
     acknowledgedNanos = nowNanos - STALLED;
   }
 
-  /** Whether bulks pour into the group. */
-  boolean isLoading(long nowNanos) {
-    return bulkBytes.perSecond(nowNanos) >= LOADING_BYTES_PER_SECOND;
+  /** How fast it has lately begun bulks. */
+  double bulkBytesPerSecond(long nowNanos) {
+    return bulkBytes.perSecond(nowNanos);
   }
 
   /** Returns null if the part may begin. */

@@ -19,7 +19,15 @@ final class LeadChoice {
   private static final int LEAVING_MARGIN = 20;
   private static final int STAYING_MARGIN = 10;
 
+  /** Some fifty listings a second. */
+  private static final double LOAD_FROM_BYTES_PER_SECOND = 400 << 10;
+
   private LeadChoice() {}
+
+  /** A load that has moved a lead lasts down to a quarter of the rate at which one begins. */
+  static boolean isLoad(double bulkBytesPerSecond, boolean standingIn) {
+    return bulkBytesPerSecond >= LOAD_FROM_BYTES_PER_SECOND / (standingIn ? 4 : 1);
+  }
 
   /**
    * Takes the leader, the peers that could take over, the one that would lead without a load, and

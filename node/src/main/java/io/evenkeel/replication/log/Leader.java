@@ -445,7 +445,7 @@ public final class Leader implements Leading {
     relink();
     boolean calm = host.now() - epochNanos > 3 * Timing.SECOND && established();
     if (calm && links.size() == needed.size() && member.pledge() == null) {
-      joins.stepAside(workload.isLoading(host.now()));
+      joins.stepAside(workload.bulkBytesPerSecond(host.now()));
     }
   }
 
