@@ -50,6 +50,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private boolean anotherIsUnready;
   private boolean redefined;
   private int opening = -1;
+  private int hesitations;
   private Duration lag = Duration.ZERO;
 
   public SimIndex(Loop loop, RecordReader store, MapSource maps) {
@@ -99,6 +100,17 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   /** Takes every change so much later from now on, so that under a stream it never catches up. */
   public void lagBy(Duration lag) {
     this.lag = lag;
+  }
+
+  /** A hidden stall that ends by itself, and leaves any other in force. */
+  public void hesitate(Duration time) {
+    hesitations++;
+    loop.schedule(
+        time,
+        () -> {
+          hesitations--;
+          refresh();
+        });
   }
 
   /** As an admitted stall, but it keeps reporting that it is at work. */
@@ -207,7 +219,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   }
 
   private void refresh() {
-    if (!stalled) {
+    if (!stalled && hesitations == 0) {
       groups.forEach(this::refresh);
     }
     if (!stalled || crawling) {

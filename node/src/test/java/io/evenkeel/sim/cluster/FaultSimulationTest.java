@@ -25,7 +25,12 @@ class FaultSimulationTest {
 
   @Test
   void soItDoesAtTheNewestFeatureLevel() {
-    assertSoundAndBusy(Seeds.run(Run::withLevelsRising, SEEDS, SEEDS));
+    Seeds seeds = Seeds.run(Run::withLevelsRising, SEEDS, SEEDS);
+
+    assertSoundAndBusy(seeds);
+    for (String work : List.of(ChasingSearches.HITS, Tally.GAVE_WAY, Tally.GAVE_WAY_AHEAD)) {
+      assertThat(seeds.tally.of(work)).as(work).isGreaterThan(SEEDS);
+    }
   }
 
   private static void assertSoundAndBusy(Seeds seeds) {

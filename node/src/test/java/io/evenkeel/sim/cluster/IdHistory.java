@@ -193,7 +193,12 @@ final class IdHistory {
 
   /** Checks a read by id that began at that floor. Null stands for an absent listing. */
   void read(@Nullable Listing listing, int floorAtStart) {
-    Write write = origin(listing, floorAtStart, "a read");
+    found(listing, floorAtStart, "a read");
+  }
+
+  /** The same for anything else that must not go back. */
+  void found(@Nullable Listing listing, int floorAtStart, Object where) {
+    Write write = origin(listing, floorAtStart, where);
     // An absence is put down to the earliest delete that could have caused it.
     write.seen = true;
     floor = Math.max(floor, write.number);

@@ -1,6 +1,8 @@
 package io.evenkeel.sim.cluster;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.replication.SimServer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -17,6 +19,7 @@ final class Run extends SeededRun {
   private final Ledger[] ledgers;
 
   private final boolean lateWrites;
+  private boolean chased;
 
   Run(long seed, Consumer<String> trace) {
     this(seed, trace, false);
@@ -27,10 +30,11 @@ final class Run extends SeededRun {
     return new Run(seed, trace, true);
   }
 
-  /** Without this, servers go on speaking the oldest feature level. */
+  /** It also has searches chase the writes, and indexes that are often a moment late. */
   static Run withLevelsRising(long seed, Consumer<String> trace) {
     var run = new Run(seed, trace, true);
-    run.cluster.world.carryLevels();
+    run.carryLevels();
+    run.chased = true;
     return run;
   }
 
@@ -88,9 +92,27 @@ final class Run extends SeededRun {
     if (lateWrites) {
       cluster.repeat(300, () -> loaded(() -> clients.writeLate(ledgers[anyPlace()])));
     }
+    if (chased) {
+      chaseWrites();
+    }
     cluster.repeat(pick(30, 100), () -> loaded(() -> clients.readSome(ledgers[anyPlace()])));
     cluster.repeat(100, () -> loaded(() -> searches.search(ledgers[anyPlace()])));
     cluster.repeat(500, () -> shuffler.moveSome(loading ? moveChance : 0));
+  }
+
+  private void chaseWrites() {
+    var chasers = new ChasingSearches(cluster, tally);
+    Consumer<Ledger> write =
+        ledger -> clients.writeSome(ledger).forEach(id -> chasers.chase(ledger, id));
+    cluster.repeat(200, () -> loaded(() -> write.accept(ledgers[anyPlace()])));
+    cluster.repeat(500, () -> loaded(this::delayAnIndex));
+  }
+
+  private void delayAnIndex() {
+    SimServer run = cluster.any(cluster.servers).run();
+    if (run != null) {
+      run.index().hesitate(cluster.upTo(Duration.ofMillis(pick(50, 600))));
+    }
   }
 
   private WideSearches searchThroughRelays() {

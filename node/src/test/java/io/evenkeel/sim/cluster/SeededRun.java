@@ -1,6 +1,10 @@
 package io.evenkeel.sim.cluster;
 
 import io.evenkeel.coordinator.Tuning;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.PeerMessage.GaveWay;
+import io.evenkeel.runtime.FeatureLevel;
+import io.evenkeel.runtime.Wrapper;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +32,7 @@ abstract class SeededRun {
 
   boolean loading = true;
   private boolean faulting = true;
+  private boolean carriesLevels;
 
   SeededRun(long seed, Consumer<String> trace, Function<SimWorld, WholeNodes> whole) {
     this(seed, trace, whole, shape -> shape);
@@ -55,11 +60,37 @@ abstract class SeededRun {
   /** The fault that deletes an index and creates it again, in the runs that have it. */
   void recreateIndex() {}
 
+  /** Without this, servers go on speaking the oldest feature level. */
+  final SeededRun carryLevels() {
+    carriesLevels = true;
+    world.carryLevels();
+    world.filter(
+        (_, _, message) -> {
+          if (message instanceof Wrapper reply && reply.content() instanceof GaveWay way) {
+            tally.count(way.aheadNanos() > 0 ? Tally.GAVE_WAY_AHEAD : Tally.GAVE_WAY);
+          }
+          return false;
+        });
+    return this;
+  }
+
+  private void checkLevels() {
+    for (ServerProcess server : cluster.servers) {
+      ServerInfo entry = server.run() == null ? null : server.entryIn(cluster.map());
+      Violation.unless(
+          entry == null || !entry.live() || server.node.level().current() == FeatureLevel.NEWEST,
+          () -> server + " has not reached the newest feature level");
+    }
+  }
+
   final void run() {
     trace.accept(cluster.shape.toString());
     world.invariant(cluster.maps::check);
     try (var _ = cluster.whole) {
       play();
+    }
+    if (carriesLevels) {
+      checkLevels();
     }
     tally.add("simulated seconds", world.nowNanos() / 1_000_000_000);
     tally.add(Splits.SPLIT, cluster.map().groups().size() - cluster.shape.groups());

@@ -10,7 +10,8 @@ import java.util.stream.LongStream;
  * Runs a range of seeds on all cores. As a program it takes {@code FIRST COUNT}, or one seed, which
  * it replays with its faults and the nodes' logs on the simulated clock. With {@code
  * -Dsim.whole=api}, {@code recoveries}, {@code restarts} or {@code scrolls}, the nodes are whole.
- * With {@code -Dsim.late=true} instead, a further client sends late writes.
+ * With {@code -Dsim.late=true} instead, a further client sends late writes. With {@code
+ * -Dsim.levels=true}, nodes rise to the newest feature level.
  */
 public final class Seeds {
   private static final Map<String, Kind> WHOLE =
@@ -34,6 +35,10 @@ public final class Seeds {
   /** What a seed runs. */
   interface Kind {
     SeededRun of(long seed, Consumer<String> trace);
+
+    default Kind withLevelsRising() {
+      return (seed, trace) -> of(seed, trace).carryLevels();
+    }
   }
 
   private Seeds(Kind kind) {
@@ -75,6 +80,9 @@ public final class Seeds {
     Kind kind = whole ? WHOLE.get(name) : plain;
     if (kind == null) {
       throw new IllegalArgumentException("sim.whole must be one of " + WHOLE.keySet());
+    }
+    if (Boolean.getBoolean("sim.levels")) {
+      kind = whole ? kind.withLevelsRising() : Run::withLevelsRising;
     }
     if (args.length == 1) {
       replay(kind, Long.parseLong(args[0]));

@@ -10,6 +10,8 @@ final class Tally {
   static final String READ = "reads checked";
   static final String SEARCHED = "searches complete";
   static final String MOVED = "listings moved";
+  static final String GAVE_WAY = "owners gave way";
+  static final String GAVE_WAY_AHEAD = "owners gave way ahead";
 
   private final Map<String, Long> counts = new TreeMap<>();
 
