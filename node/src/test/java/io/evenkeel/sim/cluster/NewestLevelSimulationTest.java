@@ -1,0 +1,36 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/**
+ * Whole nodes that rise to the newest feature level. Replay a failing seed with {@link Seeds},
+ * {@code -Dsim.whole} and {@code -Dsim.levels=true}.
+ */
+class NewestLevelSimulationTest {
+  private static final int FIRST = 100;
+
+  @Test
+  void thePromisesHoldForRacingClients() {
+    check(ApiRun::new, 2, Tally.SEARCHED);
+  }
+
+  @Test
+  void soTheyDoThroughRecoveries() {
+    check(RecoveryRun::new, 2, Tally.GAVE_WAY);
+  }
+
+  @Test
+  void andForScrolls() {
+    check(ScrollRun::new, 2, ScrollRun.FINISHED);
+  }
+
+  private static void check(Seeds.Kind kind, int usualCount, String work) {
+    int count = Integer.getInteger("sim.seeds", usualCount);
+    Seeds seeds = Seeds.runWhole(kind.withLevelsRising(), FIRST, count);
+
+    assertThat(seeds.failures).isEmpty();
+    assertThat(seeds.tally.of(work)).as(work).isGreaterThan(count);
+  }
+}
