@@ -17,7 +17,16 @@ By [rule 4](covers-and-versions.md#the-rules), a cover held its answer until eve
 An owner that gives way treats those edits as a cover does: it waits for its index, and refuses after the grace. Giving way ahead is safe because a commit needs every member's log. An edit that a cover shows within the 500 ms was therefore logged by the owner within them.
 
 **A trap that we designed round.** An owner that waits gets hedged, and each hedge asks it to give way again. If every index trails, as under a bulk of edits, that would feed itself, and searches would wait for the covers' indexes where the owner could have answered at once.
-So it gives way ahead only when it is in debt and the cover keeps up.
+So it gives way ahead only when it is in debt, lacks an edit that is older than the grace, and the cover keeps up.
+
+**What the first version got wrong.** No search went back, but owners waited or refused for nothing. `GivingWayTest` has each case.
+
+| An owner | Now |
+|---|---|
+| Gave way on every edit in its log, even when it gave none ahead | Only on those up to the cover's |
+| Owed all that the cover's index had, so it refused when it was 100 ms late with new listings, which have 2 s | It owes the share's last edit |
+| Counted as trailing far while any of its indexes was being built | Only ready indexes count, if it has one |
+| Took the debt that the last request had made for a sign of trailing. Once tripped, an index that was 70 ms behind refused for as long as edits came | It must also lack an old edit |
 
 The old rounds still run beside this, for gets, for a silent owner and below level 17.
 
@@ -28,4 +37,5 @@ The old rounds still run beside this, for gets, for a silent owner and below lev
 
 Without the owner's half of the rule, its random test sees searches go back.
 
-**Found on the way.** Simulated messages carried no feature level, so simulated servers stayed at level 16, and the fault simulator had run little of level 17. It now has a run in which levels rise.
+**Found on the way.** Simulated messages carried no feature level, so simulated servers stayed at level 16, and the fault simulator had run little of level 17. It now has runs in which levels rise.
+Nor did its quick kind of run check the order of searches. The new one chases writes with searches at owners and covers, and counts each hit as a read. Without the owner's half of the rule, 32 of 45 seeds fail.
