@@ -114,7 +114,8 @@ final class Port extends Receivers {
     scheduler.charge(Cost.NETWORK_KB, kilobytes);
     Machine here = node.machine;
     Machine there = peer.node.machine;
-    Runnable read = () -> peer.read(address, packet);
+    int level = level().current();
+    Runnable read = () -> peer.read(address, level, packet);
     if (here.equals(there)) {
       scheduler.afterTask(read);
     } else if (!here.cutOff && !there.cutOff) {
@@ -143,7 +144,8 @@ final class Port extends Receivers {
         });
   }
 
-  private void read(Address from, List<Sized> packet) {
+  private void read(Address from, int level, List<Sized> packet) {
+    level().raise(level);
     for (Sized each : packet) {
       threadOf(from, each)
           .execute(
