@@ -56,6 +56,7 @@ final class Ask {
   private long expectedNanos;
   private boolean overdue;
   private long overdueAtNanos;
+  private long forecastAtNanos;
   private boolean answered;
 
   /** Whether a reply may yet come and be taken. */
@@ -75,7 +76,7 @@ final class Ask {
 
   void send() {
     peers.loop.requireInLoop();
-    work = gather.frame.searches() * Schedule.workOf(server, shares);
+    work = gather.frame.searches() * peers.coverCost.workOf(server, shares);
     number = peers.get(server).sent(work, peers.frames, peers.loop.nowNanos());
     expectedNanos = peers.travelNanos + (long) (work * 1e9 / peers.capacityOf(server));
     boolean regular = gather.isStarting() && asksForItsOwn();
@@ -157,10 +158,18 @@ final class Ask {
     }
     return !gather.frame.isDrill()
         && gather.hold.isNone()
-        && (peers.hasStopped(address)
-            || (isWorthItsCost()
-                && new Forecast(gather, false)
-                    .othersHaveTime(shares, server, exchange.ageNanos())));
+        && (peers.hasStopped(address) || (isWorthItsCost() && othersHaveTime()));
+  }
+
+  /** A forecast that says no stands until they could have, and for a tick at most. */
+  private boolean othersHaveTime() {
+    long ageNanos = exchange.ageNanos();
+    if (ageNanos < forecastAtNanos) {
+      return false;
+    }
+    double nanos = new Forecast(gather, false).untilOthersHaveTime(shares, server, ageNanos);
+    forecastAtNanos = ageNanos + (long) Math.min(nanos, (double) Tick.NANOS);
+    return nanos == 0;
   }
 
   /**

@@ -27,7 +27,7 @@ final class Forecast {
   private static final double SOONER = Tunable.number("coverSoonerPercent", 50) / 100;
 
   /** In nanoseconds from now. */
-  final Schedule schedule = new Schedule(this::finishNanos, this::frameNanos);
+  final Schedule schedule;
 
   private final Peers peers;
   private final ScopeCutter.Cut cut;
@@ -43,6 +43,7 @@ final class Forecast {
   /** If {@code starting}, the frame's first requests have yet to be sent. */
   Forecast(Gather gather, boolean starting) {
     peers = gather.peers;
+    schedule = new Schedule(peers.coverCost, this::finishNanos, this::frameNanos);
     cut = gather.cut;
     searches = gather.frame.searches();
     queueNanos = (double) peers.timing.coverQueueNanos() * gather.stride();
@@ -63,7 +64,7 @@ final class Forecast {
     double queued = peer.queuedNanos(nowNanos, peers.capacityOf(server), peers.travelNanos);
     queued += peers.detector.silentNanos(peers.address(server));
     return cut.has(server)
-        ? queued + Schedule.workOf(server, comingTo(server)) * frameNanos(server)
+        ? queued + peers.coverCost.workOf(server, comingTo(server)) * frameNanos(server)
         : Math.max(
             peer.lastHeldNanos(nowNanos),
             queued + Math.max((double) medianNanos, frameNanos(server)));
@@ -137,14 +138,21 @@ final class Forecast {
     return !avoided.contains(address) && !peers.hasStopped(address);
   }
 
-  /** Whether each share has another member with time for it, now that the server is so late. */
-  boolean othersHaveTime(List<Share> shares, int server, long lateNanos) {
+  /**
+   * How long until each share has another member with time for it, if they get no more work and the
+   * server, which is now so late, stays silent. It is 0 if they have time now.
+   */
+  double untilOthersHaveTime(List<Share> shares, int server, long lateNanos) {
     ClusterMap map = peers.map();
-    return shares.stream()
-        .allMatch(
-            share ->
-                map.serving(map.group(share.group())).stream()
-                    .anyMatch(other -> other != server && hasTime(other, lateNanos * SOONER)));
+    double excessNanos = 0;
+    for (Share share : shares) {
+      double least = Double.POSITIVE_INFINITY;
+      for (int other : map.serving(map.group(share.group()))) {
+        least = other == server ? least : Math.min(least, excessNanos(other, lateNanos * SOONER));
+      }
+      excessNanos = Math.max(excessNanos, least);
+    }
+    return excessNanos / (1 + SOONER);
   }
 
   /**
@@ -152,7 +160,11 @@ final class Forecast {
    * would be idle, or servers with queues would lengthen each other's without end.
    */
   private boolean hasTime(int server, double withinNanos) {
+    return excessNanos(server, withinNanos) <= 0;
+  }
+
+  private double excessNanos(int server, double withinNanos) {
     return schedule.finishOf(server)
-        <= Math.max(withinNanos, 3 * searches * 1e9 / peers.medianCapacity);
+        - Math.max(withinNanos, 3 * searches * 1e9 / peers.medianCapacity);
   }
 }

@@ -51,6 +51,9 @@ final class FrameQueue {
   /** Threads that were woken to help, and have yet to begin. */
   private int called;
 
+  /** That of the last view to be opened. */
+  volatile CoverCost coverCost = CoverCost.USUAL;
+
   private double recentPlans;
   private double recentNanos;
 
@@ -185,6 +188,7 @@ final class FrameQueue {
   }
 
   Load load() {
-    return Load.ofServer(meter.capacity(), meter.busyThreads(), meter.threads, idlePart());
+    return Load.ofServer(
+        meter.capacity(), meter.busyThreads(), meter.threads, idlePart(), coverCost);
   }
 }

@@ -24,6 +24,7 @@ import java.util.function.ToDoubleFunction;
  * @param stride the {@link Stride} that the sender needs, or half of the relays that it asks
  * @param slack as the {@link io.evenkeel.runtime.HedgePolicy} means it. A relay's is that of its
  *     median server
+ * @param coverCost a relay's is that of its median server too
  */
 record Load(
     float capacity,
@@ -32,7 +33,8 @@ record Load(
     Demand others,
     List<Float> range,
     int stride,
-    @Since(17) Float slack) {
+    @Since(17) Float slack,
+    @Since(17) CoverCost coverCost) {
   static final Load UNKNOWN = new Load(Float.POSITIVE_INFINITY, 0, Demand.NONE);
 
   // A server has no slack while less of its machine is idle than the first of these, and full slack
@@ -49,25 +51,28 @@ record Load(
 
   Load {
     slack = Objects.requireNonNullElse(slack, 0f);
+    coverCost = Objects.requireNonNullElse(coverCost, CoverCost.USUAL);
   }
 
   Load(float capacity, float busyThreads, Demand others) {
-    this(capacity, busyThreads, 1, others, List.of(), 1, 0f);
+    this(capacity, busyThreads, 1, others, List.of(), 1, 0f, CoverCost.USUAL);
   }
 
   /** {@code idle} is that part of its machine's time, or NaN. Its threads must have time too. */
-  static Load ofServer(float capacity, float busyThreads, int threads, double idle) {
+  static Load ofServer(
+      float capacity, float busyThreads, int threads, double idle, CoverCost coverCost) {
     double free = Math.min(1 - busyThreads / threads, Double.isNaN(idle) ? 1 : idle);
     float slack = (float) Math.clamp((free - LEAST_IDLE) / (AMPLY_IDLE - LEAST_IDLE), 0, 1);
-    return new Load(capacity, busyThreads, threads, Demand.NONE, List.of(), 1, slack);
+    return new Load(capacity, busyThreads, threads, Demand.NONE, List.of(), 1, slack, coverCost);
   }
 
   Load plus(Demand demand) {
-    return new Load(capacity, busyThreads, threads, others.plus(demand), range, stride, slack);
+    return new Load(
+        capacity, busyThreads, threads, others.plus(demand), range, stride, slack, coverCost);
   }
 
   Load withStride(int ticks) {
-    return new Load(capacity, busyThreads, threads, others, range, ticks, slack);
+    return new Load(capacity, busyThreads, threads, others, range, ticks, slack, coverCost);
   }
 
   /**
@@ -84,7 +89,8 @@ record Load(
             new Demand(others.perSecond() * otherRouters / others.routers(), otherRouters),
             range,
             stride,
-            slack);
+            slack,
+            coverCost);
   }
 
   /** The part of its time that the server has had work. */
@@ -117,7 +123,8 @@ record Load(
         sorted[(sorted.length - 1) / 2].others,
         fromRelays ? List.of() : boxed(servers),
         (int) -median(peers, each -> -each.stride),
-        (float) median(peers, Load::slack));
+        (float) median(peers, Load::slack),
+        new CoverCost((float) median(peers, each -> each.coverCost.ofOneShare())));
   }
 
   /** Those of all their servers, in order. A root may have thousands, every few milliseconds. */

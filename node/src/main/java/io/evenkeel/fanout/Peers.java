@@ -70,6 +70,9 @@ final class Peers {
   /** {@link Load#capacity} of the median peer. */
   double medianCapacity = Load.UNKNOWN.capacity();
 
+  /** That of the median peer. */
+  CoverCost coverCost = CoverCost.USUAL;
+
   /** How many have left. */
   long frames;
 
@@ -147,6 +150,7 @@ final class Peers {
       credit.heard(Load.ofBottleneck(loads, fromRelays).among(mostOthers));
       medianCapacity =
           loads.isEmpty() ? Load.UNKNOWN.capacity() : Load.median(loads, Load::capacity);
+      coverCost = credit.load().coverCost();
       budget.setSlack(credit.load().slack());
       budget.setDoubt(detector.doubt());
       if (lane == Lane.CHEAP) {

@@ -32,11 +32,6 @@ final class Protocol {
       this.shares = shares;
       this.hold = Objects.requireNonNullElse(hold, Hold.NONE);
     }
-
-    /** What each of its searches costs that server, against one of its own shares alone. */
-    double workFor(int server) {
-      return Schedule.workOf(server, shares);
-    }
   }
 
   /**

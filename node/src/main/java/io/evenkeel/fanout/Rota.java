@@ -99,7 +99,8 @@ final class Rota {
         }
       }
     }
-    var schedule = new Schedule(_ -> 1, _ -> 1);
+    // Askers must agree, and may have heard of different costs.
+    var schedule = new Schedule(CoverCost.USUAL, _ -> 1, _ -> 1);
     for (int crew = 0; crew < CREWS; crew++) {
       for (Relief each : reliefs) {
         each.crews.add(

@@ -4,10 +4,8 @@ import com.carrotsearch.hppc.IntDoubleHashMap;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ColdStandby;
-import io.evenkeel.runtime.Tunable;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -15,22 +13,14 @@ import java.util.function.IntToDoubleFunction;
 
 /** When each server would finish, in any unit of time, as covers are added to its work. */
 final class Schedule {
-  /**
-   * What a cover of one share costs, against a search of the server's own shares. That is 45% with
-   * 200,000 listings a server, and 20% with 1.4M. See journal/groups-of-slow-servers.md.
-   */
-  private static final double COVER_WORK = Tunable.number("coverPercent", 45) / 100;
-
-  // Its parts: one pass, and each share.
-  private static final double PASS_WORK = COVER_WORK * 8 / 9;
-  private static final double SHARE_WORK = COVER_WORK / 9;
-
+  private final CoverCost cost;
   private final IntToDoubleFunction finishAtFirst;
   private final IntToDoubleFunction ownTime;
   private final IntDoubleHashMap finishes = new IntDoubleHashMap();
 
   /** {@code ownTime} is what a server takes over its own shares. */
-  Schedule(IntToDoubleFunction finishAtFirst, IntToDoubleFunction ownTime) {
+  Schedule(CoverCost cost, IntToDoubleFunction finishAtFirst, IntToDoubleFunction ownTime) {
+    this.cost = cost;
     this.finishAtFirst = finishAtFirst;
     this.ownTime = ownTime;
   }
@@ -52,7 +42,7 @@ final class Schedule {
                 finishOf(server)
                     + (covers.has(server)
                         ? 0
-                        : PASS_WORK
+                        : cost.ofPass()
                             * ownTime.applyAsDouble(server)
                             * (2 + 4.0 / covers.reach(server))))
         .thenComparing(server -> !covers.has(server))
@@ -61,12 +51,8 @@ final class Schedule {
 
   /** Notes that the server takes one of those shares. */
   void cover(int server, CoverChoice covers) {
-    add(server, workOfNext(server, covers));
+    add(server, cost.ofNext(!covers.has(server)));
     covers.add(server);
-  }
-
-  private static double workOfNext(int server, CoverChoice covers) {
-    return SHARE_WORK + (covers.has(server) ? 0 : PASS_WORK);
   }
 
   private void add(int server, double work) {
@@ -94,7 +80,7 @@ final class Schedule {
                   server -> !ColdStandby.isCold(server, map.group(share.group()), share.owner()))
               .min(soonest(choice));
       boolean queued = best.isPresent() && !hasTime.test(best.get());
-      queuedWork += queued ? workOfNext(best.get(), choice) : 0;
+      queuedWork += queued ? cost.ofNext(!choice.has(best.get())) : 0;
       best.ifPresent(server -> cover(server, choice));
       if (best.isEmpty()
           || queuedWork >= 1
@@ -107,18 +93,5 @@ final class Schedule {
     }
     shares.stream().findFirst().ifPresent(share -> add(share.owner(), -1));
     return covers;
-  }
-
-  /** What a request for those shares costs that server for each search. */
-  static double workOf(int server, List<Share> shares) {
-    var covered = new HashSet<Integer>();
-    double work = 0;
-    boolean own = false;
-    for (Share share : shares) {
-      own |= share.owner() == server;
-      work +=
-          share.owner() == server ? 0 : SHARE_WORK + (covered.add(share.owner()) ? PASS_WORK : 0);
-    }
-    return work + (own ? 1 : 0);
   }
 }

@@ -20,6 +20,11 @@ public interface ShareIndex {
       return null;
     }
 
+    /** What covers of this index cost the server, whichever shares the view has. */
+    default CoverCost coverCost() {
+      return CoverCost.USUAL;
+    }
+
     /** Hears which plans come next, which may make them quicker. */
     default void expect(List<Plan> plans) {}
 

@@ -209,7 +209,7 @@ public final class ShareServer {
               .whenComplete((_, _) -> visit.times.searchEnded());
         };
     return desk.queue
-        .add(visit.ask.frame(), visit.ask.workFor(self), answering)
+        .add(visit.ask.frame(), desk.queue.coverCost.workOf(self, visit.ask.shares()), answering)
         .thenCompose(
             answered ->
                 Verdicts.remaining(confirmed, holds)
@@ -288,6 +288,7 @@ public final class ShareServer {
       return completedFuture(null);
     }
     Desk desk = visit.desk;
+    desk.queue.coverCost = view.coverCost();
     Glossary glossary = desk.glossary.updateAndGet(Glossary::orFresh);
     byte[] jobs = visit.known.lacking(visit.ask.frame(), shares, glossary);
     int owners = owners(shares);

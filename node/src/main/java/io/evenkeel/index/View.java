@@ -52,6 +52,11 @@ public final class View implements AutoCloseable {
     return scope.refused();
   }
 
+  /** How many of the index's listings this server serves, shown here or not. */
+  public long servedByServer() {
+    return snapshot.served().count();
+  }
+
   /** That of the groups which it answers. */
   public List<Progress> progress() {
     return scope.progress();

@@ -1,5 +1,6 @@
 package io.evenkeel.server;
 
+import io.evenkeel.fanout.CoverCost;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.index.ServerIndexes;
 import io.evenkeel.index.Share;
@@ -32,6 +33,11 @@ final class ServedShares implements ShareIndex {
     @Override
     public @Nullable CompletableFuture<?> pageIn() {
       return view.pageIn();
+    }
+
+    @Override
+    public CoverCost coverCost() {
+      return CoverCost.serving(view.servedByServer());
     }
 
     @Override

@@ -58,6 +58,7 @@ final class FanOutRig {
 
   final Topology topology;
   int covers;
+  CoverCost coverCost = CoverCost.USUAL;
 
   /** What every server answers as its aggregations. */
   List<AggPartial> results = List.of();
@@ -248,6 +249,11 @@ final class FanOutRig {
       public @Nullable CompletableFuture<?> pageIn() {
         CompletableFuture<?> reading = pagingIn.get(self);
         return shares.stream().allMatch(share -> share.owner() == self) ? null : reading;
+      }
+
+      @Override
+      public CoverCost coverCost() {
+        return coverCost;
       }
 
       @Override

@@ -2,6 +2,7 @@ package io.evenkeel.sim.scale;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenkeel.fanout.CoverCost;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
@@ -68,6 +69,13 @@ record StandInKernel(
     @Override
     public List<Integer> refused() {
       return List.of();
+    }
+
+    @Override
+    public CoverCost coverCost() {
+      Scheduler costs = kernel.scheduler;
+      double percent = costs.value(Cost.COVER_PERCENT) + costs.value(Cost.COVERED_SHARE_PERCENT);
+      return new CoverCost((float) (percent / 100));
     }
 
     @Override
