@@ -125,6 +125,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Routers as relays, on one tick](routers-as-relays.md), and [servers as relays](relays.md) before it
 - [Uneven machines](uneven-machines.md), and [routing by forecast](routing-by-forecast.md)
 - [Trios](trios.md)
+- [Groups of slow servers, and what a cover costs](groups-of-slow-servers.md)
 - [All threads on the oldest frame](oldest-frame-first.md)
 - [Keeping what a query comes to in a base](known-matches.md)
 - [Several bases, and what is left in the kernel](several-bases.md)

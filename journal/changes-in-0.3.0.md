@@ -69,6 +69,8 @@
 - Sources are compressed with zstd and a dictionary for each index, and so are the search index's files.
 - A server opens, checks and fills its index on all its cores, and sizes its heap and folds by them. Health turns yellow while it still has memory for about a twentieth more listings.
 - Late servers, relays and fetches are hedged by one policy: early while servers have spare CPU, and within about 2% when they have none. Work follows each server's speed from frame to frame.
+- A slow server is relieved even if one of its groups has only members with queues, and a large server's covers are priced by its listings. A router logs where its typical and slowest searches' time went.
+- With `coldStandby`, choosing who covers could note an outage that had not begun.
 - All of a server's search threads work on its oldest frame, and it has as many as cores.
 - A cover asks fewer neighbours. Large clusters can choose [trios](../docs/coordinator.md#trios), which make it cheaper still.
 - A router parses only the `query` of a search whose other parts it has just seen. It reads common queries straight from their bytes, and no longer pauses long while its cache of hits fills.

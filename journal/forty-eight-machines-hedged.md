@@ -50,7 +50,7 @@ In the five minutes, 59 seconds had a p99 of their own over 100 ms, and the wors
 
 Each pair of rows is one router's log of 10 s. At a low rate, ticks and hops are nearly all of it. At a high one, it is some server's queue: slow frames waited 30 to 97 ms there, and were searched in 2 to 6.
 Yet the server that we sampled at 20,000 had its two search threads on a core for only 44% of the time. Relays sent up to 1,900 requests a second, where 100 frames to 12 servers make 1,200, and only one hedge in five to ten won.
-So the likely cause is covers, which are dear and often go to a server whose queue their relay cannot see. That is not proven. A busy server could refuse such a cover at once.
+So the likely cause is covers, which are dear and often go to a server whose queue their relay cannot see. [The simulator later refuted that](groups-of-slow-servers.md).
 
 ## A frozen and a lost machine
 

@@ -122,4 +122,4 @@ Having no early hedges does as well here, but gives them up at light load, where
 | The default, straight after | 83 | 330 |
 
 **What is left is the queue of a server in a slow spell.** In the simulator, of the requests that servers held for over 40 ms, two thirds were an owner's own, mostly sent while its forecast queue was under 30 ms.
-Three in ten were covers from other ranges, whose relays cannot see that queue. A server that refused such covers at once would remove those, and has not been built.
+Three in ten were covers from other ranges, whose relays cannot see that queue. A server that refused such covers at once [gained nothing](groups-of-slow-servers.md).
