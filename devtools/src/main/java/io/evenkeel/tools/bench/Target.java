@@ -12,6 +12,8 @@ import io.evenkeel.tools.corpus.Advert;
 import io.evenkeel.tools.corpus.Corpus;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,8 @@ public final class Target implements AutoCloseable {
 
   private final Endpoint endpoint;
   private final ClusterClient client;
+  private final PooledClient writes;
+  private final AtomicInteger bulks = new AtomicInteger();
   private final String index;
   private final @Nullable String searchTimeout;
   private final boolean isOpenSearch;
@@ -39,6 +43,7 @@ public final class Target implements AutoCloseable {
     client = new ClusterClient(endpoint);
     String tagline = client.send(Request.get("/")).orThrow().json().path("tagline").asText();
     isOpenSearch = tagline.startsWith("The OpenSearch Project");
+    writes = new PooledClient(endpoint, "write");
   }
 
   /** Waits for a cluster that may not be listening yet to turn green. */
@@ -68,6 +73,11 @@ public final class Target implements AutoCloseable {
 
   public ClusterClient client() {
     return client;
+  }
+
+  /** Sends a bulk to the next URL. Completes with the reply, whatever its status. */
+  CompletableFuture<Response> sendBulk(Request bulk) {
+    return writes.send(bulks.getAndIncrement(), bulk);
   }
 
   /** A path below the index's own. */
@@ -177,6 +187,7 @@ public final class Target implements AutoCloseable {
 
   @Override
   public void close() {
+    writes.close();
     client.close();
   }
 }

@@ -36,7 +36,7 @@ record VersionedSender(Target target, Corpus corpus, Trouble trouble) {
 
   /** Reports the reason each time that a write must be sent again. */
   void send(List<Write> writes, Consumer<String> failed) {
-    send(writes, failed, target.client()::sendAsync);
+    send(writes, failed, target::sendBulk);
   }
 
   /**
