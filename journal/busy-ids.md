@@ -93,3 +93,19 @@ The *lean* client is a script that sends prepared requests, 100 every 100 ms. `b
 So **the target of 500 ms holds only while cores are spare, and is missed in a roll.** In `bench`'s runs without an event, no router logged a write of over 0.6 s, so the queue was in the client or ahead of the routers' sending.
 In the rolls, the slowest commits waited for some server's index, in every group alike. We suspected that the indexer waited for a thread of low priority, but in 118 thread dumps of two milder runs it was asleep or briefly at work.
 Nothing was changed. A roll on separate machines has not been measured.
+
+## The queue was in `bench`
+
+In one such run `bench` saw writes take 31 s, while no router logged one of over 1.6 s. It sent writes with Java's own HTTP client, which took 0.5 to 0.7 of a core at 1,100 requests a second. Once that fell behind, it stayed behind, and thousands of requests got no reply.
+Writes now go through a pool of Netty connections, as searches do (`PooledClient`). The cluster was not changed.
+
+These are steps of 60 s in turn, with seed 1000 and 100 searches a second, on the same three cores at a load average of 80 to 215. The first pair came just after a roll, with cold servers.
+
+| Client | Write p99 | Its cores | Writes sent again |
+|---|--:|--:|--:|
+| Java's | 42 s; 147 ms; 273 ms | 0.6; 0.4; 0.5 | 7,999; 0; 0 |
+| Netty's | 639 ms; 99 ms; 145 ms | 0.2 | 0 |
+
+**So a warm cluster meets the target of 500 ms, and a roll on shared cores still misses it.** Two rolls had write p99s of 3.4 and 10.5 s. No write failed or was sent again, but 9 and 40 searches did not get an answer.
+The cores were full throughout, since each returning server and coordinator start and compile on those of the rest. The slowest parts of the busy id's group took 2.2 and 3.6 s.
+Other groups' parts waited up to 8.6 s for balance at a server's return, with under 7,000 listings a server. At such latencies `bench`'s 2,048 connections are all in use, and the rest of the wait is for one of them.

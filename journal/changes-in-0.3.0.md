@@ -61,6 +61,8 @@
 - `bench`'s `drift` goes on once it has emptied a server of unedited listings.
 - Broken connections no longer fill the heap with half-read messages.
 - A node exits with a clear message on a Java that lacks `Unsafe`'s memory access or the Vector API.
+- A router that is short of CPU no longer spends much of it on the writes that it has suspended.
+- `bench` no longer counts a queue in its own HTTP client as the latency of writes.
 
 ## Speed and size
 

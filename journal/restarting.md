@@ -211,6 +211,51 @@ Three servers that each held 800,000 listings shared five cores with the router 
 **It was not kept.** The comparison still had under half of the core, since the compiler and the writes took what the searches left. The searches' own compiling then began from nothing, with 7 s of no answers.
 The work is the same in any order, so only less of it will help: a start that need not read every listing, and compiled code that outlasts a restart.
 
+### Under load, ten seconds at a time
+
+**The goals are still missed, and no order of the work helped.** A server needs about 37 s of CPU and a router 38 before they keep up. Nearly two fifths of the server's is compiling, and over half of the router's.
+
+**Method.** Two servers that each held 300,000 listings, a router, three coordinators and `bench --event restart` shared three cores, at 3,000 searches a second. The machine's load average was 100 to 200, so the cores were slow.
+That gave what twelve servers on twelve cores had: mostly 429s, 53 partial answers, a write of 43 s, and green 70 s after the start. The table is from async-profiler. The cores were never idle, so neither disks nor timers were the limit.
+
+| CPU s, by seconds after the start | 0 to 10 | To 20 | To 30 | To 40 | To 50 | To 60 |
+|---|--:|--:|--:|--:|--:|--:|
+| One server's compilers | 1.4 | 2.6 | 2.8 | 2.6 | 2.9 | 1.8 |
+| Its starting | 2.0 | 0.1 | | | | |
+| Unpacking bases, comparing and indexing | 0.1 | 2.9 | 1.6 | 1.0 | 0.1 | 0.1 |
+| Searching, and reading hits | | 0.1 | 1.4 | 1.4 | 2.3 | 2.5 |
+| Replication, the store and the network | 0.2 | 0.8 | 0.9 | 1.3 | 0.5 | 0.5 |
+| Counting words and terms | | 0.1 | 0.1 | 0.1 | 0.8 | 1.7 |
+| The router's compilers | 2.5 | 4.4 | 3.7 | 3.9 | 4.1 | 2.9 |
+| Its HTTP threads | 0.9 | 1.2 | 1.0 | 1.1 | 1.1 | 1.1 |
+| Correct answers a second, at the end | 0 | 0 | 54 | 283 | 1,552 | 2,919 |
+
+**Wrong guesses.** A refusal costs a cold router about 35 µs, so refusing all 3,000 takes a tenth of a core. And credit does not lag: a search thread had a sixth of its server's CPU, and admission let in what that could answer.
+
+| Tried on those two servers, one run each | Slowest write, s | Half of searches answered after, s | Green, s |
+|---|--:|--:|--:|
+| As it is, with the profiler | 43 | 48 | 70 |
+| No group is ready until all are compared. The comparison took 12 s, not 20, and searches then began from nothing. | 40 | 55 | 69 |
+| Counting words gives way, and so do the compilers from 37 s on | 49 | 50 | 74 |
+
+Three servers on the same cores had too little for any answer within 40 s. `bench`'s 2,048 connections were all waiting, so its searches timed out in its own queue.
+
+| Tried on three servers, one run each | Slowest write, s | Green, s | Verdict |
+|---|--:|--:|---|
+| As it was; the second with the profiler | 64; 80 | 74; 82 | |
+| Suspended writes look at their permits ever more seldom, and a router admits 256 searches until it has heard a capacity | 60 | 79 | The first is kept. The second sheds a burst that warm servers would take. |
+| Those, and the compilers give way from 29 s on | 57 | 79 | Still next to no answers |
+| Those two, a class-data archive, and eight threads to compare | 53 | 77 | The archive brought the index's opening 2 to 3 s forward, and takes 7 s of CPU and 40 to 60 MB a role to write. The threads gained little of the core, probably since they sleep at each slice's end. |
+
+**Two wastes were removed, and are too small to show in those times.**
+
+| Waste | CPU s before | After |
+|---|--:|--:|
+| A starved router suspends its writes, and hundreds of them asked the kernel about their connections every 10 ms. The figure is all of its worker threads. | 4.3; 5.0 | 2.0; 2.5; 1.7 |
+| The optimizing compiler worked on Java's loading of classes, in a server; in a router | 0.6; 0.3 | 0 |
+
+What would help is paying once for each machine, by running one server on it, and compiled code that outlasts a restart, which Java 25 lacks.
+
 ## Joining all groups together
 
 A restarted server joined each group as soon as its index had compared it. For the next 10 to 20 s its indexer was busy with the others, so its neighbours' covers and commits waited for it to show edits, and its own share of the CPU went on cold searches.
