@@ -5,6 +5,7 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.FeatureLevel;
+import io.evenkeel.runtime.FeatureLevel.Supported;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Release;
 import java.time.Duration;
@@ -16,16 +17,17 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Finds which release each node runs, with a question that those of the last release answer too.
- * There may be thousands of servers, so each is asked once for a run and a feature level.
+ * There may be thousands of servers, so what each has told is kept for the length of its run.
  * Thread-safe.
  */
 public final class NodeReleases {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private record Told(long bootId, int level, String release) {}
+  private record Told(long bootId, Supported reply) {}
 
   private final Calls calls;
   private final List<Address> coordinators;
@@ -48,10 +50,10 @@ public final class NodeReleases {
 
   CompletableFuture<Found> find(ClusterMap map) {
     List<Address> running = List.copyOf(routers.get());
-    var ofServers =
-        Futures.all(map.servers().stream().map(each -> ask(each, map.featureLevel())).toList());
-    var ofCoordinators = Futures.all(coordinators.stream().map(this::ask).toList());
-    var ofRouters = Futures.all(running.stream().map(this::ask).toList());
+    int level = map.featureLevel();
+    var ofServers = named(map.servers().stream().map(each -> ask(each, level)), level);
+    var ofCoordinators = named(coordinators.stream().map(this::ask), level);
+    var ofRouters = named(running.stream().map(this::ask), level);
     return CompletableFuture.allOf(ofServers, ofCoordinators, ofRouters)
         .thenApply(
             _ ->
@@ -69,25 +71,33 @@ public final class NodeReleases {
     return map;
   }
 
-  private CompletableFuture<Optional<String>> ask(ServerInfo server, int level) {
+  private CompletableFuture<Optional<Supported>> ask(ServerInfo server, int level) {
     Told told = servers.get(server.id());
     if (!server.live()) {
       return CompletableFuture.completedFuture(Optional.empty());
-    } else if (told != null && told.bootId == server.bootId() && told.level == level) {
-      return CompletableFuture.completedFuture(Optional.of(told.release));
+    } else if (told != null
+        && told.bootId == server.bootId()
+        && (told.reply.release() != null || level < Release.LEVEL)) {
+      return CompletableFuture.completedFuture(Optional.of(told.reply));
     }
     return ask(server.address())
         .thenApply(
-            release -> {
-              release.ifPresent(
-                  name -> servers.put(server.id(), new Told(server.bootId(), level, name)));
-              return release;
+            reply -> {
+              reply.ifPresent(its -> servers.put(server.id(), new Told(server.bootId(), its)));
+              return reply;
             });
   }
 
-  private CompletableFuture<Optional<String>> ask(Address node) {
+  private CompletableFuture<Optional<Supported>> ask(Address node) {
     return calls
         .call(node, new FeatureLevel.AskSupported(), TIMEOUT)
-        .handle((reply, _) -> Optional.ofNullable(reply).map(Release::of));
+        .handle((reply, _) -> Optional.ofNullable(reply));
+  }
+
+  private static CompletableFuture<List<Optional<String>>> named(
+      Stream<CompletableFuture<Optional<Supported>>> replies, int level) {
+    return Futures.all(replies.toList())
+        .thenApply(
+            all -> all.stream().map(reply -> reply.map(its -> Release.of(its, level))).toList());
   }
 }
