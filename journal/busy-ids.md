@@ -108,4 +108,4 @@ These are steps of 60 s in turn, with seed 1000 and 100 searches a second, on th
 
 **So a warm cluster meets the target of 500 ms, and a roll on shared cores still misses it.** Two rolls had write p99s of 3.4 and 10.5 s. No write failed or was sent again, but 9 and 40 searches did not get an answer.
 The cores were full throughout, since each returning server and coordinator start and compile on those of the rest. The slowest parts of the busy id's group took 2.2 and 3.6 s.
-Other groups' parts waited up to 8.6 s for balance at a server's return, with under 7,000 listings a server. At such latencies `bench`'s 2,048 connections are all in use, and the rest of the wait is for one of them.
+Other groups' parts waited up to 8.6 s for balance at a server's return, with under 7,000 listings a server. At such latencies `bench`'s 2,048 connections are all in use, and the rest of the wait is probably for one of them.
