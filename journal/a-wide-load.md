@@ -43,6 +43,15 @@ A leader receives, places and sends each listing, and a follower only receives i
 
 From the real machines' threads we expected only 14%. Leads move only while bulks pour in, since each handover holds up the group's writes.
 
+On three real servers, one of which shared its only core with a busy loop, 100,000 listings were loaded onto as many. The machine's load was over 100, and **these runs are too noisy to show the gain**. Every count was right.
+
+| Listings a second, for six seeds | Mean |
+|---|--:|
+| Leads stay: 1,121, 1,636, 1,185, 1,051, 1,593, 1,348 | 1,322 |
+| Leads are handed over: 2,140, 1,359, 1,409, 2,001, 1,046, 1,462 | 1,570 |
+
+In the first three, each group's rate was near the one that counts as a load, and leads went to and fro up to three times. A lead that has moved now stays down to a quarter of that rate. In the last three, each left once.
+
 | Weighed | Verdict |
 |---|---|
 | A full machine indexes its standby later | It would save 18%, but listings would have to be read and analysed again, for minutes after the load. Not built. |

@@ -59,3 +59,15 @@ On three real servers with four shared cores, 6,000 listings took 4.4 s before, 
 | Giving the last of a word's room to a first choice | It jammed sooner: 27, 31, 23, 14. |
 | Fewer statements and reports alone | 26, 39, 45, 37, with more refusals |
 | Choosing by the smooth cost alone | 26, 39, 40, 32 |
+
+## What is left is CPU
+
+In the test's own run, on twelve simulated servers of one core, the machines are about 90% full in its last step. A listing costs their servers 1.8 ms, and 0.93 with hashing. So no change of pace can reach 80% of hashing there.
+
+| ms a listing | Word counts, claims and statements | Network | Bank and planning | Replication | Store, reads and index |
+|---|--:|--:|--:|--:|--:|
+| Two choices | 0.58 | 0.27 | 0.15 | 0.09 | 0.70 |
+| Hashing | 0.32 | 0.10 | 0.02 | 0.01 | 0.47 |
+
+A window of 6%, a root that rests 4 or 10 times as long as it works, and tellers that rest 8 or 50 times as long each came within 5% of the 14,400 copies a second that it stores. None was kept.
+On 36 real machines, servers reached 9,000 listings each in 30 s, with their compilers at work.
