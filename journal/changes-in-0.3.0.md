@@ -53,6 +53,7 @@
 - A first load no longer stalls in groups of five or more.
 - A late write is superseded under a new leader too, where it got a 429.
 - An edit or a delete waits at most 2.5 s for one starved search index. The other members then cover for it.
+- `up` no longer waits three minutes, and then fails, for a word that nothing can level.
 - A stalled upload to S3 is sent again.
 - A term count that ends just as its index is deleted no longer leaves the folder behind.
 - Searches no longer pause while placement reads the store for rare words that are high by chance. A trending word moves once a server has four standard deviations more of it than the mean.

@@ -668,5 +668,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A write by query got new listings refused that it did not match](unrelated-query-refuses-new-listings.md) | Fixed |
 | [`up --secure` failed once the user `admin` was removed](up-needs-the-first-admin.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
+| [`up` failed after three minutes because of a stuck word](up-waits-for-a-stuck-word.md) | Fixed |
 | [A write during a redefinition altered the new field](write-alters-a-redefined-field.md) | Fixed |
 | [A write passed the `dynamic: strict` that its index was changing to](write-passes-a-new-strictness.md) | Fixed |

@@ -89,7 +89,8 @@ final class Readiness {
   private static boolean isFit(Response health) {
     JsonNode problems = health.json().path("problems");
     return health.ok()
-        || (problems.size() == 1 && problems.get(0).asText().startsWith(Lapse.OF_WORDS));
+        || (!problems.isEmpty()
+            && problems.valueStream().map(JsonNode::asText).allMatch(Lapse::isOfExcusedWords));
   }
 
   private static boolean isFilling(ClusterClient router) {

@@ -34,6 +34,17 @@ class ReadinessTest {
   }
 
   @Test
+  void aWordThatHealthNamesInTwoLinesIsNotWaitedFor() {
+    List<String> words = List.of("nurse");
+    String both =
+        "{\"problems\": [\"%s\", \"%s\"]}"
+            .formatted(
+                new Lapse(List.of(), words).problem(ClusterMap.EMPTY), Lapse.ofUnlevelable(words));
+
+    assertThatCode(() -> awaitAnswering(both, false)).doesNotThrowAnyException();
+  }
+
+  @Test
   void aGreenClusterHasNotRecoveredWhileAServerIsDown() {
     assertThatCode(() -> awaitRecovery("gone")).doesNotThrowAnyException();
     assertThatThrownBy(() -> awaitRecovery("down")).hasMessageContaining("server-3");

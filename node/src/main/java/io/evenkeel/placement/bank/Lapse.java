@@ -20,12 +20,26 @@ public record Lapse(List<Integer> laggards, @Since(16) List<String> words) {
   public static final String OF_WORDS =
       "These words are in groups that reach too few servers to be level: ";
 
+  private static final String OF_UNLEVELABLE = "Moves cannot keep these words within 1.3x: ";
+
   public Lapse {
     words = Objects.requireNonNullElse(words, List.of());
   }
 
   Lapse(List<Integer> laggards) {
     this(laggards, List.of());
+  }
+
+  /** The line that names every excused word, which replies add to health's own. */
+  public static String ofUnlevelable(List<String> words) {
+    return OF_UNLEVELABLE
+        + String.join(", ", words)
+        + ". Each is held near the best spread that its listings' groups allow.";
+  }
+
+  /** Whether one of health's problems is only that words are excused. */
+  public static boolean isOfExcusedWords(String problem) {
+    return problem.startsWith(OF_WORDS) || problem.startsWith(OF_UNLEVELABLE);
   }
 
   /** What health says of it. */

@@ -52,10 +52,7 @@ public final class Balances {
     ArrayNode all = body.putArray("problems");
     health.problems().forEach(all::add);
     if (!unlevelable.isEmpty()) {
-      all.add(
-          "Moves cannot keep these words within 1.3x: "
-              + String.join(", ", unlevelable)
-              + ". Each is held near the best spread that its listings' groups allow.");
+      all.add(Lapse.ofUnlevelable(unlevelable));
     }
     ArrayNode words = body.putArray("unlevelable_words");
     unlevelable.forEach(words::add);
