@@ -39,3 +39,6 @@ Without the owner's half of the rule, its random test sees searches go back.
 
 **Found on the way.** Simulated messages carried no feature level, so simulated servers stayed at level 16, and the fault simulator had run little of level 17. It now has runs in which levels rise.
 Nor did its quick kind of run check the order of searches. The new one chases writes with searches at owners and covers, and counts each hit as a read. Without the owner's half of the rule, 32 of 45 seeds fail.
+
+At level 17, 1,600 of its seeds and 196 of whole nodes (40 of racing clients, 60 of recoveries, 90 of scrolls and points in time, 6 of restarts) showed no fault in the product.
+Seed 1494 failed in the final audit, which looked at a copy 2 ms after the map had split its group. The audit now waits for such a copy, as for any that differs.

@@ -99,9 +99,12 @@ final class FinalAudit {
                 || (stored.deleted() && !stored.isOwnedTombstone()),
             () ->
                 stored.id() + " is served by " + stored.owner() + ", which is no owner: " + group);
-        Violation.unless(
-            cluster.map().groupOf(stored.hash()).id() == group.id(),
-            () -> stored.id() + " does not belong in " + group);
+        boolean belongs = cluster.map().groupOf(stored.hash()).id() == group.id();
+        if (!belongs && scan.depth() < cluster.map().ranges().depth(group.id())) {
+          // It then differs from every other copy, until it has followed the map.
+          return List.of(server.self() + " has yet to split " + group);
+        }
+        Violation.unless(belongs, () -> stored.id() + " does not belong in " + group);
         shares.merge(stored.owner().server(), 1L, Long::sum);
         contents.add(
             "%s v%d #%d %s"
