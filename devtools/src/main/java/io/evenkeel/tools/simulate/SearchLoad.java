@@ -18,6 +18,9 @@ import org.HdrHistogram.Histogram;
 final class SearchLoad {
   private static final long LIMIT_MICROS = 100_000;
 
+  /** Each takes a connection, and thousands of idle ones slow the client in all later steps. */
+  private static final int MOST_IN_FLIGHT = 512;
+
   private final ClusterClient client;
   private final Supplier<Request> requests;
   private final Predicate<JsonNode> isRight;
@@ -60,7 +63,7 @@ final class SearchLoad {
   /** Sends on a schedule, and times each search from when it was due. */
   SearchLoad atRate(double perSecond) {
     long start = System.nanoTime();
-    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (var threads = Executors.newFixedThreadPool(MOST_IN_FLIGHT, Thread.ofVirtual().factory())) {
       for (int i = 0; i < perSecond * length.toSeconds(); i++) {
         long due = start + (long) (i * 1e9 / perSecond);
         LockSupport.parkNanos(due - System.nanoTime());
