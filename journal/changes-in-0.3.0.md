@@ -22,6 +22,8 @@
 
 ## Wrong answers
 
+- Very rare words weighed too little.
+- After most servers had died, running routers took scores from the survivors' listings alone.
 - A [scroll](../docs/api.md#scrolls) gives each listing that matched at its start, and still matches, exactly once, however it is edited. `sort` and `_score` are those of the start. A client that keeps the first scroll id gets a 400, and no longer one page for ever.
 - A word outside an index's 100,000 commonest [weighs by its own count](../docs/fan-out.md#scores).
 - A `search_after` cursor from before a new field, new synonyms or a redefinition is no longer taken for another, nor is one that has lost its last digits. A sort by [`_weights`](../docs/fan-out.md#scores) also refuses another index's.

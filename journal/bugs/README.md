@@ -185,6 +185,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
+| [After most servers had died, scores came from the survivor's listings alone](survivor-publishes-partial-counts.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |

@@ -349,8 +349,7 @@ public final class Publisher {
   private void resume() {
     Published noted = versions.newest() == null ? numbers.readNoted() : null;
     if (noted != null) {
-      adopt(noted);
-      recounts.mayBeOld();
+      adopt(noted.asPartial());
     }
   }
 
@@ -406,7 +405,8 @@ public final class Publisher {
     // A count that lacks a server is none of this size, so it is made again.
     recounts.counted(whole ? size : Size.of(size.listings()));
     int version = numbers.of(result.counts(), result.rare(), versions.newest(), loop.random());
-    keep(new Published(version, result.counts(), size.listings(), result.rare()));
+    var published = new Published(version, result.counts(), size.listings(), result.rare());
+    keep(whole ? published : published.asPartial());
     share();
   }
 
@@ -416,6 +416,9 @@ public final class Publisher {
   }
 
   private void keep(Published published) {
+    if (Boolean.TRUE.equals(published.partial())) {
+      recounts.mayBeOld();
+    }
     numbers.note(published);
     versions.keep(published, maps.current().indexes().size());
     announcements.announce();

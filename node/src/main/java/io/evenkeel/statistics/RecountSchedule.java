@@ -26,6 +26,9 @@ final class RecountSchedule {
   private long restUntilNanos;
   private boolean ofUnknownAge;
 
+  /** Whether no count has been tried since the last was found wanting. */
+  private boolean urgent;
+
   RecountSchedule(long nowNanos) {
     restUntilNanos = nowNanos;
   }
@@ -42,7 +45,7 @@ final class RecountSchedule {
     lastSeen = size;
     double drift = Math.abs(size.listings() - lastCounted.listings()) / (size.listings() + 1.0);
     // Resting is for a load under way. Once it ends, the last count is not left standing.
-    boolean rested = atRest || nowNanos - restUntilNanos >= 0;
+    boolean rested = atRest || (whole && urgent) || nowNanos - restUntilNanos >= 0;
     return rested
         && !size.equals(lastCounted)
         && (hasOutgrown(size)
@@ -62,6 +65,7 @@ final class RecountSchedule {
   /** For every recount, whether or not it gave counts. */
   void ended(long startNanos, long nowNanos) {
     countedAtNanos = nowNanos;
+    urgent = false;
     restUntilNanos =
         nowNanos + Math.min(REST_FACTOR * (nowNanos - startNanos), LONGEST_REST.toNanos());
   }
@@ -74,5 +78,6 @@ final class RecountSchedule {
   /** Has the last count replaced as soon as every listing can be counted. */
   void mayBeOld() {
     ofUnknownAge = true;
+    urgent = true;
   }
 }

@@ -37,6 +37,8 @@ public final class Statistics implements TermStatistics {
       new Field(0, new FieldCounts(0, 0, new byte[0]), new LongLongHashMap());
 
   private final int version;
+  private final long listings;
+  private final boolean partial;
   private final long floor;
   private final @Nullable RareCounts rare;
   private final @Nullable RareLookup rareLookup;
@@ -49,6 +51,8 @@ public final class Statistics implements TermStatistics {
 
   Statistics(Published published) {
     version = published.version();
+    listings = published.listings();
+    partial = Boolean.TRUE.equals(published.partial());
     floor = published.counts().floor();
     rare = published.rare();
     rareLookup = rare == null ? null : new RareLookup(rare);
@@ -66,6 +70,11 @@ public final class Statistics implements TermStatistics {
     long terms = Hashes.of(counts.terms(), 0, counts.terms().length);
     digest +=
         Hashes.of(List.of(name, counts.docCount(), counts.sumTotalTermFreq(), terms).toString());
+  }
+
+  /** Whether these lack listings that those have counted, and so would give worse scores. */
+  boolean fallShortOf(Statistics other) {
+    return partial && listings < other.listings;
   }
 
   /** A hash of the counts. */
@@ -101,7 +110,8 @@ public final class Statistics implements TermStatistics {
     if (count == 0 && rareLookup != null) {
       count = rareLookup.count(KeyedCounts.key(known.hash, hash));
     }
-    return count != 0 ? count : Math.min(sharedCount, known.counts.docCount());
+    // Terms that share a hash get their sum, which could pass the field's count.
+    return Math.min(count != 0 ? count : sharedCount, known.counts.docCount());
   }
 
   @Override

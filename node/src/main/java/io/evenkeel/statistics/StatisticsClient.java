@@ -50,6 +50,7 @@ public final class StatisticsClient {
   private CompletableFuture<Void> sharedRefresh = completedFuture(null);
   private CompletableFuture<Void> lastFetch = completedFuture(null);
   private int announced;
+  private int declined;
   private long fetchesBegun;
   private long newestFetch;
 
@@ -156,7 +157,7 @@ public final class StatisticsClient {
   synchronized void announced(int version) {
     boolean isNews = version != announced;
     announced = version;
-    if (version != newest.version() && (isNews || lastFetch.isDone())) {
+    if (version != newest.version() && version != declined && (isNews || lastFetch.isDone())) {
       fetch();
     }
   }
@@ -211,7 +212,9 @@ public final class StatisticsClient {
   }
 
   private synchronized void adopt(Statistics statistics, long ticket) {
-    if (ticket > newestFetch) {
+    if (statistics.fallShortOf(newest)) {
+      declined = statistics.version(); // Its root has lost the counts, and most servers are away.
+    } else if (ticket > newestFetch) {
       newestFetch = ticket;
       newest = statistics;
     }

@@ -13,9 +13,11 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tree.Tree;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +69,42 @@ class KeepersTest {
     world.runFor(Duration.ofMinutes(12));
 
     assertThat(newRouter().newest().version()).isEqualTo(before);
+  }
+
+  private void loseEveryKeeper() {
+    nodes[3].level().raise(FeatureLevel.NEWEST);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      nodes[keeper].crash(false);
+      maps.apply(new Command.MarkServer(maps.current().server(keeper).replica(), false));
+    }
+    world.runFor(Duration.ofSeconds(15));
+  }
+
+  @Test
+  void aRouterKeepsItsCountsWhenOnlyAServerWithoutAnyIsLeft() {
+    StatisticsClient router = newRouter();
+    loseEveryKeeper();
+    awaited(router.refresh());
+
+    assertThat(router.newest().docCount("title")).isEqualTo(40);
+  }
+
+  @Test
+  @KnownBug(value = "survivor-publishes-partial-counts", failsAt = "the listings counted")
+  void soDoesOneThatStartsMeanwhile() {
+    newRouter();
+    loseEveryKeeper();
+
+    assertThat(newRouter().newest().docCount("title")).as("the listings counted").isEqualTo(40);
+  }
+
+  @Test
+  void butTakesASmallerCountOfEveryListing() {
+    StatisticsClient router = newRouter();
+    listings[1] = 2;
+    awaited(router.refresh());
+
+    assertThat(router.newest().docCount("title")).isEqualTo(32);
   }
 
   @Test

@@ -33,6 +33,16 @@ class RecountScheduleTest {
   }
 
   @Test
+  void andThatOnceWithoutARest() {
+    recounts.ended(0, SOON);
+    recounts.mayBeOld();
+    assertThat(recounts.isDue(new Size(1_000_000, 3, true), true, false, SOON)).isTrue();
+
+    recounts.ended(0, SOON);
+    assertThat(recounts.isDue(new Size(1_000_000, 4, true), true, false, SOON)).isFalse();
+  }
+
+  @Test
   void anAbsentServerIsNotTakenForDeletes() {
     assertThat(recounts.isDue(new Size(900_000, 2, true), false, false, SOON)).isFalse();
     assertThat(recounts.isDue(new Size(900_000, 3, true), true, false, SOON)).isTrue();

@@ -1,0 +1,15 @@
+# After most servers had died, scores came from the survivor's listings alone
+
+Status: partly fixed
+Kind: wrong answer
+
+**Found by** a record of clients under faults, which holds scores to 2% of exact BM25.
+
+**How it showed.** Four of five servers were killed, the three keepers among them. After they had returned, complete answers scored rare words from 16% too low to 12% too high for 18 s, 13 of them on green.
+
+**Cause.** The survivor became the root, had no counts, and so published those of its own fifth of the listings. Routers took them in place of their good ones. The next count then waited out a rest of ten times the last one's length, which had included waiting for the dead.
+
+**Fix.** From level 17 a version says whether it is partial, and a router does not exchange its counts for a partial one of fewer listings. A partial count is replaced without a rest, as soon as every listing can be counted.
+A router that starts during such an outage has only the partial counts until then. Giving every server the counts would end that too, but they can take 33 MB.
+
+**Tests.** `KeepersTest.aRouterKeepsItsCountsWhenOnlyAServerWithoutAnyIsLeft` and `RecountScheduleTest.andThatOnceWithoutARest`. `KeepersTest.soDoesOneThatStartsMeanwhile` is expected to fail.
