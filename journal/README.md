@@ -169,6 +169,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Fitting the simulator to 48 machines](fitting-the-simulator.md)
 - [How many machines](how-many-machines.md)
 - [What the bug fixes after 2e4dda70 cost](cost-of-the-bug-fixes.md)
+- [All of the testers' cases on 0.3.0](the-testers-cases.md)
 
 ## Plumbing and tools
 

@@ -24,4 +24,4 @@ In the runs before and after that fix, 33 servers did not all start within the c
 **Left to try.** Have fewer servers of one machine fill at once. Lowering the compiler's priority would give a founder about a third more: Linux divides the cores by process here, and the optimizing compiler took a quarter of a founder's part.
 
 **Test.** `TrailingIndexesTest.anEditWaitsNoLongerForOneStarvedIndexThanForAFailedServer` has the wait that the logs showed, and failed before. Three tests beside it hold the limits. Open: `norForTwoAsWhenNewServersStarveTheFounders`.
-None starves real processes, and the growth to 33 servers has not been run again.
+None starves real processes. [A growth to 24 servers](../the-testers-cases.md#still-open) on two cores still stalls a write for 20 s.
