@@ -13,3 +13,5 @@ The one other writer is `VersionNumbers.note`, which creates the file `statistic
 **Test.** `IndexDeletionTest`, which fails with that exception without the fix.
 
 **Cost.** One rename.
+
+**Not settled.** In [the run of all cases](../the-testers-cases.md), one server logged that it could not delete an index's files. That log was discarded unread, so it is not known whether it ran with the fix, or what the exception was.
