@@ -95,6 +95,22 @@ class LeadsInALoadTest {
     assertThat(rig.group().epoch()).isEqualTo(epoch);
   }
 
+  @Test
+  void andUnderBulksOfEdits() {
+    setIdle(0.9, 0.9, 0.9);
+    sendBulk("job-");
+    rig.run(10);
+    setIdle(0.05, 0.9, 0.9);
+    long epoch = rig.group().epoch();
+
+    for (int i = 0; i < 20 * BULKS_PER_SECOND; i++) {
+      sendBulk("job-");
+      rig.run(1.0 / BULKS_PER_SECOND);
+    }
+
+    assertThat(rig.group().epoch()).isEqualTo(epoch);
+  }
+
   private void setIdle(double ofFirst, double ofBusy, double ofIdlest) {
     rig.server(first).idlePart().set(ofFirst);
     rig.server(busy).idlePart().set(ofBusy);
@@ -109,8 +125,11 @@ class LeadsInALoadTest {
   }
 
   private void sendBulk() {
+    sendBulk(bulks.size() + "-");
+  }
+
+  private void sendBulk(String prefix) {
     String text = "x".repeat(4_000);
-    String prefix = bulks.size() + "-";
     bulks.add(
         rig.router.write(
             IntStream.range(0, BULK).mapToObj(n -> rig.op(prefix + n, text)).toList()));

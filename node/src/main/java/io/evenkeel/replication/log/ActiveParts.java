@@ -3,8 +3,6 @@ package io.evenkeel.replication.log;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Timing;
-import io.evenkeel.runtime.Rate;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -64,18 +62,11 @@ final class ActiveParts {
   // Bulks are weighed in bytes, and small requests are counted.
   private final Lane bulks;
   private final Lane small = new Lane(16, 128);
-  private final Rate bulkBytes;
   private long acknowledgedNanos;
 
   ActiveParts(long usualBulkBytes, long nowNanos) {
     bulks = new Lane(usualBulkBytes, 2 * usualBulkBytes);
-    bulkBytes = new Rate(Duration.ofSeconds(3), nowNanos);
     acknowledgedNanos = nowNanos - STALLED;
-  }
-
-  /** How fast it has lately begun bulks. */
-  double bulkBytesPerSecond(long nowNanos) {
-    return bulkBytes.perSecond(nowNanos);
   }
 
   /** Returns null if the part may begin. */
@@ -93,7 +84,6 @@ final class ActiveParts {
         part.bulk()
             ? part.ops().stream().mapToLong(op -> Math.max(LEAST_WRITE_BYTES, op.bytes())).sum()
             : 1;
-    bulkBytes.add(nowNanos, part.bulk() ? (double) load : 0);
     var job = new Job(laneOf(part), load, nowNanos);
     job.lane.jobs.add(job);
     job.lane.load += load;

@@ -144,7 +144,7 @@ final class Joins {
   }
 
   /** Lets a former member go, or hands the lead to the member that should have it. */
-  void stepAside(double bulkBytesPerSecond) {
+  void stepAside(double addedPerSecond) {
     host.loop.requireInLoop();
     Group group = member.group();
     List<Replica> staying =
@@ -157,7 +157,7 @@ final class Joins {
     // Leading where they are the first member spreads the servers' load.
     Replica first = group.replicaOn(group.members().getFirst());
     Replica next = first != null && canTakeOver(first) ? first : host.self;
-    if (LeadChoice.isLoad(bulkBytesPerSecond, /* standingIn= */ !next.equals(host.self))) {
+    if (LeadChoice.isLoad(addedPerSecond, /* standingIn= */ !next.equals(host.self))) {
       List<Replica> able = staying.stream().filter(this::canTakeOver).toList();
       next = LeadChoice.inLoad(host.self, able, next, host.neighbours::idlePercent);
     }

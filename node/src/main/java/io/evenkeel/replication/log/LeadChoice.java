@@ -19,14 +19,14 @@ final class LeadChoice {
   private static final int LEAVING_MARGIN = 20;
   private static final int STAYING_MARGIN = 10;
 
-  /** Some fifty listings a second. */
-  private static final double LOAD_FROM_BYTES_PER_SECOND = 400 << 10;
+  /** Only new listings count, since busy ids would make steady traffic look like a load. */
+  private static final double LOAD_FROM_PER_SECOND = 50;
 
   private LeadChoice() {}
 
   /** A load that has moved a lead lasts down to a quarter of the rate at which one begins. */
-  static boolean isLoad(double bulkBytesPerSecond, boolean standingIn) {
-    return bulkBytesPerSecond >= LOAD_FROM_BYTES_PER_SECOND / (standingIn ? 4 : 1);
+  static boolean isLoad(double addedPerSecond, boolean standingIn) {
+    return addedPerSecond >= LOAD_FROM_PER_SECOND / (standingIn ? 4 : 1);
   }
 
   /**

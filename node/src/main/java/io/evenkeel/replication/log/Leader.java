@@ -21,6 +21,7 @@ import io.evenkeel.replication.member.Positions;
 import io.evenkeel.replication.moves.Leading;
 import io.evenkeel.replication.moves.Moves;
 import io.evenkeel.replication.moves.Upkeep;
+import io.evenkeel.runtime.Rate;
 import io.evenkeel.store.Edit;
 import io.evenkeel.store.Entry;
 import io.evenkeel.store.GroupLog;
@@ -30,6 +31,7 @@ import io.evenkeel.store.Marks;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -58,6 +60,7 @@ public final class Leader implements Leading {
   final IdQueue queue = new IdQueue();
   final Footprints footprints = new Footprints();
   final ActiveParts workload;
+  private final Rate added;
   final Barriers barriers;
   final RecentStamps recent;
   final AbsentIndexes absent;
@@ -100,6 +103,7 @@ public final class Leader implements Leading {
 
     reassuredNanos = host.now();
     workload = new ActiveParts(host.parts.limits().activeBulkBytes(), host.now());
+    added = new Rate(Duration.ofSeconds(3), host.now());
     clockOffset = log.lastMarks().clockNanos() - log.lastTakenNanos();
     trail.handTo(footprints, clockOffset);
     barriers = new Barriers(clockNanos());
@@ -248,6 +252,12 @@ public final class Leader implements Leading {
     long millis = host.history.date();
     var entry = new Entry(point, marks.withClock(clockNanos()), edits, receipt, millis);
     host.history.append(log, new LiveEntry(entry, analyses));
+    added.add(
+        host.now(),
+        (double)
+            edits.stream()
+                .filter(edit -> edit instanceof Edit.Write write && write.first())
+                .count());
     flushSoon();
   }
 
@@ -445,7 +455,7 @@ public final class Leader implements Leading {
     relink();
     boolean calm = host.now() - epochNanos > 3 * Timing.SECOND && established();
     if (calm && links.size() == needed.size() && member.pledge() == null) {
-      joins.stepAside(workload.bulkBytesPerSecond(host.now()));
+      joins.stepAside(added.perSecond(host.now()));
     }
   }
 
