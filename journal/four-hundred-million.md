@@ -96,6 +96,7 @@ The limits are counted so:
 |---|---|---|
 | With 284 servers, the typical search meets the worst machine. | The median server had 9% stolen, 31 had over 30%, and the worst had 60%. A relay's median server answered in 10 ms and its last in 66. | Rest a stolen server for as long as it is stolen from, and not frame by frame. |
 | Covers still wait for edits. | [Giving way](giving-way.md) was in this build, and the wait was still 41 ms. The server that was last most often had 12% stolen, and its slow frames waited 55 to 73 ms for edits. | Split that wait in the log, into the poll, the cover's own index and the owner's word. We do not know which it is. |
+| Hedges run out just when they are needed. | A relay paid for 106 of 227 overdue requests a second at 2,000 searches, and 15 of 266 at 12,000. The rest waited 110 to 190 ms, which fits the time before a cover. Stolen time counts as no slack. | Price a hedge at its cover's real cost, which is 2.4 searches here and not 5.5. Charge nothing for a cover that only waits for an edit. |
 | Three hops through routers that are stolen from too | Travel is 51 to 145 ms, where the round trips need 8. Routers had 19% stolen, and the worst 63%. | Routers on dedicated machines. |
 | A write, and so a load, waits for the slowest of three indexes. | 36% of the cores were idle in the load, while the fullest machines were at 88%. | [Let a slow member index later](a-wide-load.md). |
 
