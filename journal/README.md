@@ -21,10 +21,10 @@ These twenty decisions explain today's design. The sections below list every pag
 | 8 | [A group splits where it stands](splitting-groups.md) | A copy of the whole is a copy of each half, so the protocol gains no step. |
 | 9 | [The map spreads through watchers](map-spread.md) | In a fixed tree, a dead parent hides the news of its own death. |
 | 10 | [Two histories of the map are never merged](forked-maps.md) | Each fix of the merge left another loss. |
-| 11 | [The router makes a plan that needs nothing from a server](self-contained-plans.md) | A search is parsed once, and no score depends on where a listing is. |
+| 11 | [The router makes a plan that needs nothing from a server](self-contained-plans.md), from [its own counts of terms](rare-terms.md) | A search is parsed once, and no score depends on where a listing is. |
 | 12 | [The kernel is the index](kernel-as-index.md) | A server's CPU for each search decides the cluster's size. |
 | 13 | [A search reads one base and one delta](one-base-and-one-delta.md) | Each further segment had a fixed cost. |
-| 14 | [A share's owner shows an edit first, and a cover reads as a get does](covers-and-versions.md) | No search goes back in time, and only covers wait. |
+| 14 | [A share's owner shows an edit first](covers-and-versions.md), or [gives way to its cover](giving-way.md) | No search goes back in time, and a cover need not wait for the group's slowest index. |
 | 15 | [An overdue request races a second attempt](lateness.md) | One rule serves for a frozen server, a slow one and a lost message. |
 | 16 | [Servers give routers credit](admission-by-credit.md) | Routers' own limits added up to far more than the servers could answer. |
 | 17 | [Routers relay, on one tick](routers-as-relays.md) | Servers that relayed set the whole cluster's peak. |

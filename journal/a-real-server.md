@@ -1,7 +1,7 @@
 # What only a real server shows
 
 **Problem.** A search cost each of 12 servers 46 µs, and the kernel alone 16 to 25. The goal is 15 µs for the whole server. **It is still missed by far.**
-The kernel's own profile is flat, so this round looked for what a real server does that the kernel's benchmark does not.
+The kernel's own profile is flat, so we looked for what a real server does that the kernel's benchmark does not.
 
 **Method.** Three servers of 200,000 listings, a router and `bench` shared five cores of a machine at a load of 50 to 90, with 20 writes a second for each server. All times are high by a third or more.
 Ratios for the kernel are from JVMs that [take turns on one core](cache-misses.md), in frames of 300 or 192. Equal variants agree within about 1%.

@@ -22,10 +22,9 @@
 
 ## Wrong answers
 
-- Very rare words weighed too little.
 - After most servers had died, running routers took scores from the survivors' listings alone.
 - A [scroll](../docs/api.md#scrolls) gives each listing that matched at its start, and still matches, exactly once, however it is edited. `sort` and `_score` are those of the start. A client that keeps the first scroll id gets a 400, and no longer one page for ever.
-- A word outside an index's 100,000 commonest [weighs by its own count](../docs/fan-out.md#scores).
+- A word outside an index's 100,000 commonest [weighs by its own count](../docs/fan-out.md#scores). The rarest weighed too little.
 - A `search_after` cursor from before a new field, new synonyms or a redefinition is no longer taken for another, nor is one that has lost its last digits. A sort by [`_weights`](../docs/fan-out.md#scores) also refuses another index's.
 - A moment is refused, where it was restored wrongly, if two machines' clocks disagreed about it, however long ago, if nobody left knows when a definition changed, or if another index had the name then.
 - Damage to an index file cannot reach a search when memory is short. Folds then wait, and health is yellow. If writes go on, the index closes and other servers cover. `memory.high` counts as a limit.
@@ -75,6 +74,8 @@
 - A server opens, checks and fills its index on all its cores, and sizes its heap and folds by them. Health turns yellow while it still has memory for about a twentieth more listings.
 - Late servers, relays and fetches are hedged by one policy: early while servers have spare CPU, and within about 2% when they have none. Work follows each server's speed from frame to frame.
 - A slow server is relieved even if one of its groups has only members with queues, and a large server's covers are priced by its listings. A router logs where its typical and slowest searches' time went.
+- A cover shows an edit once its owner has [given way](giving-way.md), and no longer waits for the group's slowest index.
+- In [a bulk load](a-wide-load.md), a full machine hands over its leads, a large server works on more at once, and a large cluster's routers send larger slices.
 - With `coldStandby`, choosing who covers could note an outage that had not begun.
 - All of a server's search threads work on its oldest frame, and it has as many as cores.
 - A cover asks fewer neighbours. Large clusters can choose [trios](../docs/coordinator.md#trios), which make it cheaper still.

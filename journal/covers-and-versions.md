@@ -19,7 +19,7 @@ A group's last member counted whatever its index had. `CountedEditsTest` showed 
 1. An index takes an entry only once two members know that it is committed. So a leader applies after a follower.
 2. An owner answers at once, unless it has trailed an edit for 50 ms. It then asks what its peers have promised.
 3. A cover that lacks a logged edit learns its fate from a peer, and waits for its index.
-4. A cover that has an edit which is not cleared holds its answer, as a get is held.
+4. A cover that has an edit which is not cleared holds its answer, as a get is held. Since feature level 17, its owner can [give way](giving-way.md) instead.
 
 In a random model of one edit, three members, long delays and a freeze, none of 100,000 trials went back. Without rule 1, 2, 3 or 4, it was 219, 531, 7,137 and 12,504.
 

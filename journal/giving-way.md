@@ -43,18 +43,10 @@ The old rounds still run beside this, for gets, for a silent owner and below lev
 
 **No gain is shown on real machines.** The two builds never ran on the same ones, and on 284 servers the wait was [still 41 ms](four-hundred-million.md#what-stands-in-the-way).
 
-Without the owner's half of the rule, its random test sees searches go back.
+Without the owner's half of the rule, the random test in `GivingWayTest` sees searches go back.
 
 **Found on the way.** Simulated messages carried no feature level, so simulated servers stayed at level 16, and the fault simulator had run little of level 17. It now has runs in which levels rise.
-Nor did its quick kind of run check the order of searches. The new one chases writes with searches at owners and covers, and counts each hit as a read. | Scale simulator: 36 servers, 5,000 writes a second, one machine in twelve 2.5 times as slow; one seed, two steps of 3 s | Before | After |
-|---|--:|--:|
-| The last answer's wait for edits at 4,000 searches a second, ms | 8; 8 | 9; 7 |
-| At 12,000 | 23; 19 | 14; 11 |
-| p50 at 12,000 | 96; 74 | 85; 70 |
-
-**No gain is shown on real machines.** The two builds never ran on the same ones, and on 284 servers the wait was [still 41 ms](four-hundred-million.md#what-stands-in-the-way).
-
-Without the owner's half of the rule, 32 of 45 seeds fail.
+Nor did its quick kind of run check the order of searches. The new one chases writes with searches at owners and covers, and counts each hit as a read. Without the owner's half of the rule, 32 of 45 seeds fail.
 
 At level 17, 1,600 of its seeds and 196 of whole nodes (40 of racing clients, 60 of recoveries, 90 of scrolls and points in time, 6 of restarts) showed no fault in the product.
 Seed 1494 failed in the final audit, which looked at a copy 2 ms after the map had split its group. The audit now waits for such a copy, as for any that differs.

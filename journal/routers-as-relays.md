@@ -76,7 +76,7 @@ And three routers that ask directly can cheaply cover the slowest machine, which
 ## 2,000 servers
 
 With 100 routers, one network thread each and no compression, 30,000 searches a second filled the simulator's 17 GB before its first second ended. By arithmetic, a root's network thread was full.
-The next runs had compression, two network threads on routers of four cores, and no tunnel, whose one thread belongs to the borrowed machines. Servers had two cores and 200 listings, and there were no writes.
+The next runs had compression, two network threads on routers of four cores, and no tunnel, whose one thread belongs to those virtual machines. Servers had two cores and 200 listings, and there were no writes.
 
 | Routers | Ranges | Frames that a router may have out | The last second: answers; p50 / p99 ms | Cores: server; mean router, busiest |
 |---|---|---|---|---|

@@ -188,7 +188,7 @@ At `fc36c889`, three servers and three OpenSearch 3.5 nodes (three shards, three
 
 ## A third round: the work that follows a write
 
-The profile of a write itself was still flat, so this round looked for work that writes set off. Two clusters of three servers with 40,000 listings ran side by side on three busy cores, at 20 writes a second for each server.
+The profile of a write itself was still flat, so we looked for work that writes set off. Two clusters of three servers with 40,000 listings ran side by side on three busy cores, at 20 writes a second for each server.
 The later build also has other work's changes, among them [less inlining](jvm-options.md). Figures are % of a core, with wake-ups a second, from one window each.
 
 | | `3d8b16bd` | `048a46ff`, with the headroom of `a49b1aa3` |
