@@ -3,7 +3,7 @@
 ## A trial at a 48th of the size
 
 **The question, written before it.** We can have 2,048 cores for under half an hour, once. Which shape can load 400M listings in that time and fit them, with minutes left to search: 2,000 servers, seven to a machine of six cores, or 288 servers with such a machine each?
-One machine cannot say. The borrowed cores are slower, their tunnels cost CPU, and each has 4 GiB and a small disk. Our own disk has no room for 8M listings beside the other work.
+One machine cannot say. Shared virtual machines are slower, their tunnels cost CPU, and each has 4 GiB and a small disk. Our own disk has no room for 8M listings beside the other work.
 The smallest cluster that answers is six such machines for each shape, with one router and one client, which is the large run's ratio.
 
 **The answer: 288 large servers.** Both trials ran `44b17a0c` at once, with listings of 400 words.
@@ -28,14 +28,14 @@ Six machines have none of that. 36 is the least with three ranges and five route
 **The answer.** 9M listings loaded in 182 s: 1,800 a second for each server at best, and 1,400 once two machines had lost half of their CPU. That would be 17 minutes for 400M.
 A probe of 10 s ranks machines by speed, but did not foretell which would be stolen from.
 
-Searches were far worse than forecast: beside 5,000 writes a second, which is the brief's rate for each of 288 servers, p99 was 460 to 490 ms at only 4,000 a second. [Covers were waiting for the slowest index](giving-way.md), which we fixed before the run.
+Searches were far worse than forecast: beside 5,000 writes a second, which is the goal's rate for each of 288 servers, p99 was 460 to 490 ms at only 4,000 a second. [Covers were waiting for the slowest index](giving-way.md), which we fixed before the run.
 
 ## The run
 
 **The questions, written before it.** With 400M listings on 288 servers of five cores:
 
 1. Does the load end, level and whole, and how near is it to what the cores allow?
-2. Does the cluster take 40,000 writes a second with p99 under 1 s, and what rate of searches beside them has p99 under 100 ms? What does it do when offered the brief's 30,000?
+2. Does the cluster take 40,000 writes a second with p99 under 1 s, and what rate of searches beside them has p99 under 100 ms? What does it do when offered the goal's 30,000?
 3. Where does the time go in each phase, and why are the last machines last?
 4. Do the promises hold when 20 servers of one zone are cut off at once?
 
@@ -48,13 +48,13 @@ It answered at most 8,700 a second, and refused the rest without collapsing. No 
 ### Method
 
 Commit `a83cc023`, `bin/scale` with `per_machine=1 listings=1388889 words=400 seed=1012 brief=0 flat=0 bulks=6 bulk=10000`, and TLS. Each figure is from this one run.
-**The listings and writes are the brief's, but the servers are 288 and not 2,000,** as the trial above found that we could not load that many in our time.
+**The listings and writes are the goal's, but the servers are 288 and not 2,000,** as the trial above found that we could not load that many in our time.
 
 We started 352 virtual machines of five cores and 20 GiB, and gave back the 11 that a probe found slowest. The rest were 288 servers, 30 routers, 20 clients and three coordinators. The probe's speeds still differed by 2.4 times.
 Servers had `-Xms2g -Xmx2g` and routers `-Xms6g -Xmx6g`. The marks for a full disk were raised to 97% and 99%, since the disks report ten times the size that can be used. A cover's cost was set to the 20% that later builds work out.
 
 Three minutes into the load we drained the four machines that were most stolen from, so **the searches met 284 servers**. That was a mistake: the load had already sped up by itself, and the drain took 19 minutes.
-Its last group was still moving during the first three steps of searches. With its trials, the run used 970 of our 1,000 core-hours.
+Its last group was still moving during the first three steps of searches. With its trials, the run took 970 core-hours.
 
 ### Where the time goes
 
@@ -73,7 +73,7 @@ Its last group was still moving during the first three steps of searches. With i
 The limits are counted so:
 
 - **The load.** Six such servers took 1.05 ms of CPU a listing, and these had 1,270 cores that were not stolen. Here a listing took 1.9 ms, at which full cores would need 590 s. We took 3.2 times the limit.
-- **The rate.** A search cost a server 0.2 ms. Of its five cores, 0.6 were stolen and 1.5 went to writes and the network, which leaves 14,500 a second. We answered 60% of that. **The brief's 30,000 needs twice these cores.**
+- **The rate.** A search cost a server 0.2 ms. Of its five cores, 0.6 were stolen and 1.5 went to writes and the network, which leaves 14,500 a second. We answered 60% of that. **The goal's 30,000 needs twice these cores.**
 - **A search's time.** It makes five round trips of about 2 ms: to its router, a root, a relay, the servers, and for its hits. Searching took 2 ms. The typical search took 21 times the limit.
 - **A write's time.** About five such trips, a sync and the index's step. That is an estimate.
 
