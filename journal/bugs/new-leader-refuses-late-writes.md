@@ -20,5 +20,6 @@ When it comes to lead, that time bounds both how early the later request came an
 
 **What is left.** The late write must have come 15 ms, and 2% of its wait, before the later one was logged. After a silent failover that is about 70 ms. A restart of all members forgets every trace.
 A late index after an update is refused by any leader, which [lacks the update's values](../order-of-arrival.md#what-is-left).
+In one run, the newest write of an id got a 429 when it met a handover of the lead. That has no test, and its cause has not been traced.
 
 **Test.** `LateAcrossLeadersTest`. Open: `NeedlessRefusalsTest`.
