@@ -293,6 +293,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A range facet counted a missing float below its bound](range-facet-misplaces-missing-float.md) | Fixed |
 | [Combinations of search options gave wrong answers](ranking-combinations.md) | Fixed |
 | [The `term` suggester took rare words for misspellings](rare-words-are-corrected.md) | Fixed |
+| [Edits that were folded together took their versions out of order](folded-edits-out-of-order.md) | Fixed |
 | [A very rare word weighed too little, so its listing could miss the first place](rare-words-weigh-too-little.md) | Fixed |
 | [On Kubernetes, empty disks founded a second cluster while the tickets lasted](read-only-tickets-found-twice.md) | Fixed |
 | [`_redefine` built nothing for a filter that was listed in one string](redefine-skips-listed-filter.md) | Fixed |

@@ -93,6 +93,44 @@ class BusyIdTest {
     assertThat(rig.stored(0, "claiming").version()).isEqualTo(versions.lastKey());
   }
 
+  @ParameterizedTest
+  @CsvSource({"10", "200"})
+  void editsThatAreFoldedTogetherTakeVersionsInTheOrderInWhichTheyCame(int routerCount) {
+    List<DocumentClient> routers =
+        IntStream.range(0, routerCount)
+            .mapToObj(n -> rig.router("more-" + n, MemoryBudget.ofHeap()))
+            .toList();
+    rig.run(1);
+    routers.forEach(router -> rig.await(router.write(List.of(rig.op("claiming", "first")))));
+    var cameAtMillis = new TreeMap<Long, Long>();
+
+    for (int n = 0; n < 3_000; n++) {
+      DocumentClient router = routers.get(rig.world.random().nextInt(routerCount));
+      long waitedNanos = rig.world.random().nextLong(60 * Timing.MILLI);
+      long millis = (rig.world.nowNanos() - waitedNanos) / Timing.MILLI;
+      var request = new WriteOp.Arrival(rig.nowNanos(router) - waitedNanos, true);
+      router
+          .write(List.of(rig.op("claiming", "v" + n).arrived(request)))
+          .thenAccept(
+              results -> {
+                if (results.getFirst() instanceof WriteResult.Written done
+                    && done.effect() != WriteResult.Effect.NOOP) {
+                  cameAtMillis.put(done.version(), millis);
+                }
+              });
+      rig.run(0.001);
+    }
+    rig.run(1);
+
+    List<Long> inOrder = List.copyOf(cameAtMillis.values());
+    assertThat(
+            IntStream.range(1, inOrder.size()).mapToLong(i -> inOrder.get(i - 1) - inOrder.get(i)))
+        .as("ms by which each came before the version that it replaced")
+        .hasSizeGreaterThan(200)
+        .filteredOn(each -> each > 13)
+        .isEmpty();
+  }
+
   @Test
   void aWriteThatIsOnlySlowIsAcknowledgedThoughAnotherOvertakesIt() {
     WriteOp slow = rig.op("a", "slow").arrived(new WriteOp.Arrival(rig.nowNanos(rig.router), true));

@@ -82,11 +82,22 @@ final class CoalescedEdits {
                       op ->
                           isLike(op, first)
                               && rider.order.judge(op, footprint) == Verdict.IN_TIME
+                              && followsTheSeated(op, own)
+                              && isNoEarlier(first, dates, op, own)
                               && isNoEarlier(last, dates, op, own));
       if (inOrder && aboard.add(rider.part.request())) {
         seat(rider, first, seqNo);
       }
     }
+  }
+
+  /** Riders wait in the order in which they reached the leader, which may not be their own. */
+  private boolean followsTheSeated(WriteOp op, Dates dates) {
+    if (seats.isEmpty()) {
+      return true;
+    }
+    Rider previous = seats.getLast().rider;
+    return isNoEarlier(op, dates, previous.part.ops().getLast(), previous.order.dates());
   }
 
   private static boolean isLike(WriteOp op, WriteOp other) {
