@@ -18,6 +18,8 @@ The spells are more frequent than the probe's, and every machine also pauses for
 
 ## The fit
 
+`--traced` has since been [fitted to a later run](how-many-machines.md#the-fit-to-48-machines).
+
 Cells are p50 / p99 in ms. Both sides have one run of each rate: 20 s on machines, and 2 to 6 s simulated. The simulated servers split frames as `7f43c631` did. The six routers are a guess.
 
 | Searches/s | Machines | Simulator | p99 is off by | A server's cores: machines; simulator |

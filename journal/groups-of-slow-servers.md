@@ -8,7 +8,7 @@ Large servers' covers were also priced at over twice their cost. Near the peak, 
 ## Method
 
 Figures are p50 / p99 in ms, from [the scale simulator](../docs/scale-simulator.md), with a second or two to settle and steps of 4 to 6 s. A fifth of a p99 is noise. Servers have six cores, a search costs 170 µs, and there are no writes.
-To run sooner, each search stood for four: it cost four times as much, and `Stride.LARGE_FRAME` was a quarter. Rates below are those that it stands for.
+To run sooner, each search stood for four: it cost four times as much, and `Stride.LARGE_FRAME` was a quarter. Rates below are those that it stands for. `--traced` has since been [fitted again](how-many-machines.md#the-fit-to-48-machines).
 
 ```sh
 bin/scale-sim --traced --servers 144 --per-machine 1 --cores 6 --routers 17 --router-cores 8 --listings 100 \
@@ -79,7 +79,7 @@ At 8,000 a second, with covers at 45%:
 | 16 x 8 | 8 | No | 60 / 100 | 109 / 565 |
 
 So a relay needs cores to spare for its slow spells, and the layout hardly matters. With 32 routers, the slowest frames spend 21 ms on ticks, 30 on hops, 11 before a hedge or a spare, and 22 on a server.
-**That is what stands in the way:** among 320 machines some are always stalled, and no setting that we tried moved p99 by more than its noise.
+Beside heavy writes, [real machines did far worse](four-hundred-million.md). **Even without writes, this stands in the way:** among 320 machines some are always stalled, and no setting that we tried moved p99 by more than its noise.
 
 ## Two tests near their limits
 

@@ -42,6 +42,10 @@ public enum Cost {
   INDEX_LISTING(51),
   /** Folding it, in the background. The profile: 283 µs for three. */
   FOLD_LISTING(94),
+  /** The mean length of an indexer's other work, such as a fold that it must wait for. */
+  INDEX_PAUSE(0),
+  /** Not CPU: the mean time between those. */
+  INDEX_PAUSE_GAP(2_000_000),
   /** Analysing a listing. The profile: 43 µs on a warm thread. */
   ANALYSE_LISTING(43),
 
@@ -99,15 +103,15 @@ public enum Cost {
   SLOW_MACHINE_STALLS(6);
 
   /**
-   * What {@code --traced} changes in the second figures. Speeds, stalls and spells are those of
-   * traces from 48 virtual machines, and the rest is fitted to searches on them: see
-   * journal/fitting-the-simulator.md.
+   * What {@code --traced} changes in the second figures. Stalls and the slowest machines are those
+   * of traces from 48 virtual machines, and the rest is fitted to searches on such machines: see
+   * journal/how-many-machines.md.
    */
   static final Map<Cost, Double> TRACED =
       Map.ofEntries(
-          entry(WIRE, 900.0),
+          entry(WIRE, 500.0),
           entry(STOLEN, 0.0),
-          entry(SPEED_SPREAD_PERCENT, 13.0),
+          entry(SPEED_SPREAD_PERCENT, 22.0),
           entry(MACHINES_PER_SLOW, 48.0),
           entry(SLOW_MACHINE_TIMES, 3.0),
           entry(NEXT_SLOWEST_TIMES, 1.7),
@@ -115,9 +119,12 @@ public enum Cost {
           entry(STALL, 4_000.0),
           entry(STALL_GAP, 100_000.0),
           entry(STALL_SPREAD_PERCENT, 70.0),
-          entry(PAUSE, 16_000.0),
+          entry(PAUSE, 8_000.0),
           entry(SPELL, 400_000.0),
-          entry(SEARCH, 22.0),
+          entry(SPELL_GAP, 8_000_000.0),
+          entry(SPELL_TIMES, 2.0),
+          entry(TUNNEL_KB, 3.0),
+          entry(SEARCH, 26.0),
           entry(DISK_GET, 20.0));
 
   final double usual;

@@ -77,6 +77,19 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
     scheduler = node.machine.scheduler;
     indexer = node.loop("indexer");
     folds = node.backgroundPool("folds", 1);
+    if (scheduler.nanos(Cost.INDEX_PAUSE) > 0) {
+      indexer.execute(this::pauseLater);
+    }
+  }
+
+  private void pauseLater() {
+    double gapNanos = indexer.random().nextExponential() * scheduler.nanos(Cost.INDEX_PAUSE_GAP);
+    indexer.schedule(
+        Duration.ofNanos((long) gapNanos),
+        () -> {
+          scheduler.charge(Cost.INDEX_PAUSE, indexer.random().nextExponential());
+          pauseLater();
+        });
   }
 
   @Override
