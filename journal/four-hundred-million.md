@@ -100,6 +100,8 @@ The limits are counted so:
 | Three hops through routers that are stolen from too | Travel is 51 to 145 ms, where the round trips need 8. Routers had 19% stolen, and the worst 63%. | Routers on dedicated machines. |
 | A write, and so a load, waits for the slowest of three indexes. | 36% of the cores were idle in the load, while the fullest machines were at 88%. | [Let a slow member index later](a-wide-load.md). |
 
+Stolen time does not explain every slow index. In one step, 75 of 259 slow commits waited for a machine that had under 15% stolen, and we did not find why.
+
 Leads were handed over about 300 times a minute in the load, and 16 to 56 times a minute under the steady writes, for which that was not meant: a group with busy ids passes the rate that counts as a load. Each handover can hold a group's writes for 1 s. Later builds count only new listings, and keep a moved lead longer. Neither change has been run on machines.
 
 ### The promises
