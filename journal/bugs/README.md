@@ -572,6 +572,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Many large pages at once came back short, and named healthy servers](large-pages-name-healthy-servers.md) | Fixed |
 | [The last machine could declare no server lost](last-machine-takes-no-change.md) | Fixed |
 | [A moment that a late log had yet to reach got a 400](late-log-refuses-for-good.md) | Fixed |
+| [A server that split a group late ended a scroll with a 404](late-split-ends-a-scroll.md) | Fixed |
 | [Bulks got 429s for a later request that there had not been](later-request-falsely-seen.md) | Fixed |
 | [After a leader's pause, the later of two edits was refused](later-write-is-refused-as-earlier.md) | Fixed |
 | [`latest` refused a snapshot that no round had followed](latest-refuses-a-fresh-snapshot.md) | Fixed |

@@ -8,6 +8,7 @@ import io.evenkeel.map.Checkpoint;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ShapeCache;
 import io.evenkeel.pinned.ViewMessages.CloseViews;
 import io.evenkeel.pinned.ViewMessages.Holding;
@@ -21,6 +22,7 @@ import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.store.GroupState;
 import io.evenkeel.store.Pin;
 import io.evenkeel.store.Pin.Span;
 import io.evenkeel.store.PinnedReader;
@@ -100,9 +102,7 @@ final class ViewKeeper {
     List<Integer> groups = groups();
     for (int group : groups) {
       if (store.pinned.pin(group, ask.view()) == null) {
-        var _ =
-            store.pinned.pin(
-                group, ask.view(), ask.indexId(), new Span(Span.UNKNOWN, Span.UNKNOWN), 0);
+        var _ = store.pinned.pin(group, ask.view(), ask.indexId(), Span.OPEN, 0, 0);
       }
     }
     return store.hasNoRoom()
@@ -182,6 +182,7 @@ final class ViewKeeper {
     Checkpoint seal = view.seal();
     boolean latest =
         lifetimes.use(view.id(), view.turn(), seal == null ? OPENING_MILLIS : view.keepMillis());
+    Ranges ranges = view.start().ranges();
     for (int group : groups()) {
       long end = seal == null ? Span.UNKNOWN : seal.nextOfGroup(group);
       Pin pin = store.pinned.pin(group, view.id());
@@ -190,17 +191,18 @@ final class ViewKeeper {
           view.id(),
           indexId,
           new Span(view.start().nextOfGroup(group), end),
+          ranges.depth(ranges.ancestorOf(group)),
           latest || pin == null ? view.keepMillis() : pin.keepMillis());
     }
   }
 
-  private void hold(int group, long view, long indexId, Span span, long keepMillis) {
+  private void hold(int group, long view, long indexId, Span span, int depth, long keepMillis) {
     Pin pin = store.pinned.pin(group, view);
     if (pin == null || !pin.span().equals(span) || pin.keepMillis() != keepMillis) {
       var _ =
           store
               .pinned
-              .pin(group, view, indexId, span, keepMillis)
+              .pin(group, view, indexId, span, depth, keepMillis)
               .thenRun(() -> fillIfNeeded(group, view));
     } else {
       fillIfNeeded(group, view);
@@ -229,7 +231,13 @@ final class ViewKeeper {
         lifetimes.hear(each.view(), each.life());
         Pin own = store.pinned.pin(each.group(), each.view());
         if (own == null || !own.span().hasEnd() || !own.covers(each.span())) {
-          hold(each.group(), each.view(), each.indexId(), each.span(), each.keepMillis());
+          hold(
+              each.group(),
+              each.view(),
+              each.indexId(),
+              each.span(),
+              each.depth(),
+              each.keepMillis());
         }
       }
     }
@@ -241,12 +249,25 @@ final class ViewKeeper {
     var over = new HashSet<>(lifetimes.tick());
     Map<Integer, List<InUse>> news = new TreeMap<>();
     for (int group : store.pinned.groups()) {
-      for (Pin pin : store.pinned.pins(group)) {
+      Collection<Pin> pins = store.pinned.pins(group);
+      GroupState state = store.state(group); // After the pins, so it is at least as deep as theirs.
+      for (Pin pin : pins) {
         Lifetimes.Life life = lifetimes.of(pin.view(), pin.keepMillis());
         if (map.hasDeleted(pin.indexId()) || ended.getIfPresent(pin.view()) != null) {
           over.add(pin.view());
-        } else if (pin.span().hasEnd() && pin.isWhole() && group < map.groups().size()) {
-          var use = new InUse(group, pin.view(), pin.indexId(), pin.span(), pin.keepMillis(), life);
+        } else if (state != null
+            && pin.span().hasEnd()
+            && pin.isWhole()
+            && group < map.groups().size()) {
+          var use =
+              new InUse(
+                  group,
+                  state.depth(),
+                  pin.view(),
+                  pin.indexId(),
+                  pin.span(),
+                  pin.keepMillis(),
+                  life);
           Backfill.serversOf(map.group(group))
               .filter(peer -> peer != self && !life.isFading())
               .forEach(peer -> news.computeIfAbsent(peer, _ -> new ArrayList<>()).add(use));

@@ -53,8 +53,15 @@ final class ViewMessages {
     }
   }
 
+  /** The span is that of a copy of that depth. */
   record InUse(
-      int group, long view, long indexId, Pin.Span span, long keepMillis, Lifetimes.Life life) {}
+      int group,
+      int depth,
+      long view,
+      long indexId,
+      Pin.Span span,
+      long keepMillis,
+      Lifetimes.Life life) {}
 
   /**
    * Asks for the versions in a range of hashes that a span needs.

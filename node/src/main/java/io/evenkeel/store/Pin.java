@@ -15,6 +15,9 @@ public record Pin(long view, long indexId, Span span, long from, boolean fetched
   public record Span(long start, long end) {
     public static final long UNKNOWN = Long.MAX_VALUE;
 
+    /** For a pin that keeps all that is replaced. */
+    public static final Span OPEN = new Span(UNKNOWN, UNKNOWN);
+
     public boolean hasEnd() {
       return end != UNKNOWN;
     }

@@ -162,9 +162,12 @@ public final class PinnedVersions {
   /**
    * Pins a view on the group's copy, if there is one, or tells its pin the span. It completes once
    * reads show that.
+   *
+   * @param depth that of the range which the span is of. A copy that has yet to split so far is not
+   *     told the span, since its other half would inherit that and has its own
    */
   public CompletableFuture<Void> pin(
-      int group, long view, long indexId, Pin.Span span, long keepMillis) {
+      int group, long view, long indexId, Pin.Span span, int depth, long keepMillis) {
     return write(
         () -> {
           int slot = store.slot(group);
@@ -174,10 +177,13 @@ public final class PinnedVersions {
           }
           Copy copy = in(slot);
           Pin known = copy.pins.get(view);
+          boolean fits = state.depth() >= depth;
           Pin pin;
-          if (known == null || (span.hasEnd() && known.span().end() < span.end())) {
+          if (known != null && !fits) {
+            return List.of();
+          } else if (known == null || (span.hasEnd() && known.span().end() < span.end())) {
             long next = Math.max(state.marks().nextSeqNo(indexId), copy.marks.nextSeqNo(indexId));
-            pin = new Pin(view, indexId, span, next, false, keepMillis);
+            pin = new Pin(view, indexId, fits ? span : Pin.Span.OPEN, next, false, keepMillis);
           } else {
             pin = known.narrowedTo(span, keepMillis);
           }

@@ -10,6 +10,7 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.replication.AwaitCheckpoint.Reached;
 import io.evenkeel.runtime.DiskSpace.Level;
+import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Wrapper;
 import io.evenkeel.sim.SimThreads;
 import io.evenkeel.store.MemoryDisk;
@@ -65,6 +66,41 @@ class PinnedViewsTest {
 
           assertThat(readOn(first)).isEqualTo(ALL);
         });
+  }
+
+  /** The halves have different starts, and the late server's copy is still of both. */
+  @Test
+  void aServerThatSplitsLateEndsNoScroll() {
+    play(
+        () -> {
+          ServerProcess late = run.cluster.servers.getFirst();
+          run.world.filter((_, to, message) -> to.equals(late.address) && !isUseView(message));
+          run.pass(5);
+          for (int group = 0; group < GROUPS; group++) {
+            int count = GROUPS + group + 1;
+            var split = new Command.Split(group, run.cluster.map().group(group).epoch());
+            run.operator.order(
+                new Command.WantGroups(count), _ -> run.operator.order(split, _ -> {}));
+            await(() -> run.cluster.map().groups().size() == count);
+          }
+          edit();
+          JsonNode first = begin("1h");
+          edit();
+          // It gets the map, splits, and tells its peers of the view before it hears from them.
+          run.world.filter(
+              (from, to, _) -> to.equals(late.address) && from.host().startsWith("server"));
+          await(() -> late.run().store().pinned.groups().size() == 2 * GROUPS);
+          run.pass(5);
+          run.world.filter((_, _, _) -> false);
+          rest();
+
+          assertThat(readOn(first)).isEqualTo(ALL);
+        });
+  }
+
+  private static boolean isUseView(Message message) {
+    return message instanceof Wrapper ask
+        && ask.content().getClass().getSimpleName().equals("UseView");
   }
 
   /** The listings are large, so that a server reads their old versions over several requests. */
