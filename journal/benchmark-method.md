@@ -552,14 +552,22 @@ of 3 s, at 14,000, 20,000 and 16,000 searches a second in turn. No search failed
 
 | In [Performance](../docs/performance.md) | Commit | Core-seconds that the host took |
 |---|---|---|
-| Against OpenSearch and 0.2.0 (`7b49efde`) | `394b00fa` | 2 to 3 in each of Evenkeel's runs, 4 to 23 in the others |
+| Against the first version (`81840c3a`) | `a83cc023` | 1 to 4 in each run |
+| [The comparison before the last](earlier-timings.md#an-earlier-build-of-030) | `394b00fa` | 2 to 3 in each of Evenkeel's runs, 4 to 23 in the others |
 | The peak of 31,297, and the longer hold | `de4a0ab0` | 60 |
 | Restarts and failures | `505a1c9d` | 269 for the peak, `kill`, `freeze` and `roll`; 7 for the rest |
 | Slow machines | `d9416029` | 321 |
 
-The peak of 31,297 cost 316 µs a search, and the later ones 354 to 431. The two commits never took turns on one machine, so a regression is not ruled out.
-Nor do we know why the later rounds were slower: the host, or an index that had taken more writes. Evenkeel's load in the comparison overlapped OpenSearch's forced merge.
-The first version was not timed again.
+The peak of 31,297 cost 316 µs a search, and those of `394b00fa` 354 to 431, on another machine. To rule out a regression, `de4a0ab0` and the later `44b17a0c` took turns under one `bench`.
+Each run had a fresh copy of one load of 1.2M listings, with seed 1014, three servers on 12 cores, and 20,000 searches a second for 30 s. No answer was wrong.
+
+| Measure | `de4a0ab0` | `44b17a0c` |
+|---|---|---|
+| CPU per search, µs | 349; 452; 349 | 343; 316; 355 |
+| p99 ms | 80; 300; 49 | 45; 29; 49 |
+| Searches/s flat out, on all cores | 34,420; 19,366; 35,610 | 33,593; 37,895; 27,866 |
+
+There is none. One build on the same data varies by as much as the two figures did.
 
 Slow machines were first tried at `f64f520c`, with seed 1001 and a warm-up of only 60 s. On a quiet host, 11,000 searches a second held when calm, and with stalls p99 was 144 ms at 6,400 and then 111 ms at 8,800.
 In two rounds on a busy host, 11,000 did not hold, and with stalls 8,800 had a p99 of 255 and 259 ms, with 28% and 10% 429s.

@@ -1,6 +1,6 @@
 # Earlier timings
 
-These figures are from builds before 0.3.0. [Performance](../docs/performance.md) has the current ones.
+These figures are from builds before 0.3.0, but for [the last section](#an-earlier-build-of-030). [Performance](../docs/performance.md) has the current ones.
 
 The figure that counts is complete, correct searches a second with p99 under 100 ms, while writes go on.
 With 2.4M listings on 12 cores, Evenkeel is [at the edge at 18,000](#large-servers-against-small-ones). All figures here are from before the present hedging. Runs vary, so the tables list every one, in order.
@@ -170,3 +170,52 @@ Bulks are cheaper because their entries share syncs and messages. `bin/write-cos
 
 See [large clusters](../docs/scale.md), [the kernel alone](../docs/kernel.md#cost), [each kind of search](../docs/search.md), [single requests](../docs/compatibility.md) and
 earlier runs, with version 0.1.0 (`journal/benchmark-method.md`).
+
+## An earlier build of 0.3.0
+
+This is `394b00fa`, with 2.4M listings and 240 writes a second on 12 cores, and steps of 60 s.
+
+The engines took turns, and each was loaded once. Evenkeel has three servers and a router, on disk. Version 0.2.0 has twelve servers, and OpenSearch 3.5 three [tuned](../docs/bench.md#comparing-with-opensearch) nodes.
+Those two have a memory file system, which favours their loads.
+
+```sh
+bin/compare evenkeel=30000,opensearch=300,evenkeel:12@../evenkeel-0.2.0=10000 --peer ./opensearch-cluster \
+  --seed 1006 --quick-load --first 10 --warm-up 21 -- --warm-up 6 --rehearse 2 --sample 20
+```
+
+The runs gave each engine its own `--dir` and a `--guess` from its last peak, and OpenSearch `--warm-up 36`.
+
+| Measure | Evenkeel | OpenSearch | 0.2.0 |
+|---|---|---|---|
+| Searches/s | 23,848; 19,699; 18,953 | 325; 293; 241 | 6,306; 2,410; 1,988 |
+| p99 ms | 74; 73; 52 | 100; 100; 91 | 92; 87; 87 |
+| Write p99 ms | 71; 80; 78 | 46; 47; 52 | 117; 136; 138 |
+| CPU per search, µs | 354; 431; 431 | 22,700; 24,370; 27,698 | 1,508; 3,937; 4,700 |
+| Of that, each server | 92; 113; 114 | | 108; 288; 348 |
+| Of that, the router | 75; 88; 87 | | 200; 429; 466 |
+| Memory of all nodes, GiB with mapped files | 26; 26; 26 | 30; 30; 30 | 34; 35; 35 |
+| Files, GiB | 25; 26; 26 | 21; 22; 22 | 41; 42; 42 |
+| Seconds from starting every node to green | 42; 38; 40 | 15; 17; 16 | 76; 53; 54 |
+| Searches/s offered in the next 10 s | 15,000 | 150 | 5,000 |
+| Of those, correct | 14,963; 14,964; 14,964 | 145; 114; 87 | 3,244; 916; 1,266 |
+| Their p99, s | 1.0; 2.4; 3.1 | 6.3; 10; 10 | 1.4; 0.9; 2.2 |
+| Load on all 32 cores, listings/s | 17,342 | 11,794 | 21,168 |
+| Its CPU, µs a listing | 946 | 1,592 | 1,361 |
+
+Every engine slowed from round to round. Machines differ too: on another, a slightly earlier build held 31,297 in a single run.
+
+None of the 10.3M searches that found Evenkeel's peaks had a wrong, stale or partial answer, and 120 were checked exactly.
+In the 10 s after the first start, `bench` counted one wrong answer from Evenkeel and one from OpenSearch.
+In Evenkeel's, a word that only one title has weighed 36% too little. That build lacked [the counts of rare terms](../docs/fan-out.md#scores).
+
+The third round also measured Evenkeel with `--workload job,repeated,unrepeated`:
+
+| Mix | Searches/s | CPU per search, µs |
+|---|---|---|
+| `repeated`, of which 35% are repeats | 21,464 | 383 |
+| `unrepeated` | 18,446 | 436 |
+
+### A longer hold
+
+After the peak of 31,297, `--soak 480` offered 70% of it for eight minutes, with seed 1005. No search failed, but p99 was 171 ms, so the rate did not hold.
+It was 56 ms in the median minute, and 336 ms in the worst second. Of the 50 seconds over 100 ms, nearly all were in the last two minutes, when the host took up to two cores from the machine.
