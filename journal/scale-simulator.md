@@ -22,7 +22,7 @@ A thousand instructions were first put at 1 µs. That overcharged a warm load on
 | The profile | 109 | 305 | 71 | 131 | 127 | 152 | 283 |
 | Simulated at 1 µs | 372 | 688 | 395 | 233 | 253 | 203 | 158 |
 
-So it is 0.5 µs, which still errs high, as borrowed machines did. The same profile gave 91 µs at the router and 43 µs for an analysis, and 3.8% of a core for the disk at 20 writes a second.
+So it is 0.5 µs, which still errs high, as virtual machines did. The same profile gave 91 µs at the router and 43 µs for an analysis, and 3.8% of a core for the disk at 20 writes a second.
 The costs of packets, frames and searches are adapted from the prototype, which was fitted to the searches on 288 servers. No cost was changed after any of the four failures had been run at that size.
 
 ## Does it show the four failures?
