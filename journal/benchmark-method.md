@@ -552,6 +552,7 @@ of 3 s, at 14,000, 20,000 and 16,000 searches a second in turn. No search failed
 
 | In [Performance](../docs/performance.md) | Commit | Core-seconds that the host took |
 |---|---|---|
+| Against OpenSearch and 0.2.0 (`7b49efde`) | `f8007ac4` | 2 to 7 in each run |
 | Against the first version (`81840c3a`) | `a83cc023` | 1 to 4 in each run |
 | [The comparison before the last](earlier-timings.md#an-earlier-build-of-030) | `394b00fa` | 2 to 3 in each of Evenkeel's runs, 4 to 23 in the others |
 | The peak of 31,297, and the longer hold | `de4a0ab0` | 60 |
@@ -568,6 +569,9 @@ Each run had a fresh copy of one load of 1.2M listings, with seed 1014, three se
 | Searches/s flat out, on all cores | 34,420; 19,366; 35,610 | 33,593; 37,895; 27,866 |
 
 There is none. One build on the same data varies by as much as the two figures did.
+
+In the last comparison 0.2.0 went first, and its load overlapped OpenSearch's forced merge. Its first run was stopped after 345 s, with p99 of 102 to 202 ms from 6,500 searches a second down to 4,424.
+OpenSearch's third was stopped after 320 s, with 118 to 178 ms from 347 down to 255. `f8007ac4` and `394b00fa` never took turns, so the rise from 20,000 to 26,000 is not shown to be a gain, nor the slower load a loss.
 
 Slow machines were first tried at `f64f520c`, with seed 1001 and a warm-up of only 60 s. On a quiet host, 11,000 searches a second held when calm, and with stalls p99 was 144 ms at 6,400 and then 111 ms at 8,800.
 In two rounds on a busy host, 11,000 did not hold, and with stalls 8,800 had a p99 of 255 and 259 ms, with 28% and 10% 429s.
