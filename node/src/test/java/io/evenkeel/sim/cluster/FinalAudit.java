@@ -2,6 +2,7 @@ package io.evenkeel.sim.cluster;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.SimServer;
 import io.evenkeel.store.GroupImage;
@@ -16,6 +17,9 @@ import java.util.Map;
 /** What must hold once a cluster has recovered: every id reads and writes, and all copies agree. */
 final class FinalAudit {
   private static final Duration LIMIT = Duration.ofSeconds(60);
+
+  /** Stands for the contents of a copy that has not followed the map. It never passes. */
+  private static final List<String> YET_TO_SPLIT = List.of("it has yet to split");
 
   private final SimCluster cluster;
   private final Clients clients;
@@ -81,7 +85,7 @@ final class FinalAudit {
       for (int server : group.inSyncServers()) {
         copies.add(contents(cluster.at(map.server(server)).run(), group));
       }
-      if (copies.size() != 1) {
+      if (copies.size() != 1 || copies.contains(YET_TO_SPLIT)) {
         found.add(copies);
       }
     }
@@ -99,10 +103,12 @@ final class FinalAudit {
                 || (stored.deleted() && !stored.isOwnedTombstone()),
             () ->
                 stored.id() + " is served by " + stored.owner() + ", which is no owner: " + group);
-        boolean belongs = cluster.map().groupOf(stored.hash()).id() == group.id();
-        if (!belongs && scan.depth() < cluster.map().ranges().depth(group.id())) {
-          // It then differs from every other copy, until it has followed the map.
-          return List.of(server.self() + " has yet to split " + group);
+        Ranges ranges = cluster.map().ranges();
+        boolean belongs = ranges.groupOf(stored.hash()) == group.id();
+        if (!belongs
+            && scan.depth() < ranges.depth(group.id())
+            && ranges.atDepth(scan.depth()).groupOf(stored.hash()) == group.id()) {
+          return YET_TO_SPLIT;
         }
         Violation.unless(belongs, () -> stored.id() + " does not belong in " + group);
         shares.merge(stored.owner().server(), 1L, Long::sum);
