@@ -21,7 +21,7 @@ public final class FeatureLevel {
   /** The range that this release speaks. */
   public static final int OLDEST = 16;
 
-  public static final int NEWEST = 17;
+  public static final int NEWEST = 18;
 
   private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 
