@@ -132,7 +132,8 @@ final class LocalIndex implements AutoCloseable {
   }
 
   private static void deleteAllBut(Path folder, List<Path> kept) throws IOException {
-    try (Stream<Path> all = Files.list(Files.createDirectories(folder))) {
+    DurableFiles.createFolder(folder);
+    try (Stream<Path> all = Files.list(folder)) {
       IOUtils.rm(all.filter(path -> !kept.contains(path)).toArray(Path[]::new));
     }
   }

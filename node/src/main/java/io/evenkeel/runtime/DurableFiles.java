@@ -40,7 +40,18 @@ public final class DurableFiles {
    * exit.
    */
   public static void replace(Path file, byte[] bytes) throws IOException {
-    complete(draftOf(file), file, out -> out.write(bytes), true);
+    replace(file, out -> out.write(bytes));
+  }
+
+  /** The same for content that is too large to gather first. */
+  public static void replace(Path file, Content content) throws IOException {
+    complete(draftOf(file), file, content, true);
+  }
+
+  /** Makes a file that was written in another way outlast a power cut, with its name. */
+  public static void keep(Path file) throws IOException {
+    sync(file);
+    sync(requireNonNull(file.toAbsolutePath().getParent()));
   }
 
   /** Unless it is to {@code replace} one, it fails if the file exists when the content is whole. */

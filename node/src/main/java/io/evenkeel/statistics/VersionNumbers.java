@@ -1,5 +1,6 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import io.evenkeel.wire.MalformedException;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -57,25 +57,29 @@ final class VersionNumbers {
     }
   }
 
-  /** Notes the newest version. It never syncs, since a lost note only costs a count and cursors. */
+  /** Notes the newest version. A power cut leaves this one or the one before. */
   void note(Published newest) {
     newestNoted = newest.version();
-    byte[] counts = CODEC.encode(newest.counts());
-    try (var out = new DataOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE))) {
-      out.write(
-          ByteBuffer.allocate(HEAD_BYTES)
-              .putLong(digest(counts, newest.rare(), newest.version()))
-              .putInt(newest.version())
-              .putLong(newest.listings())
-              .putInt(counts.length)
-              .array());
-      out.write(counts);
-      RareCounts rare = newest.rare();
-      if (rare != null) {
-        write(rare, out);
-      }
+    try {
+      DurableFiles.replace(file, out -> write(newest, new DataOutputStream(out)));
     } catch (IOException _) {
       // The disk is full, or the index's folder is not there.
+    }
+  }
+
+  private static void write(Published newest, DataOutputStream out) throws IOException {
+    byte[] counts = CODEC.encode(newest.counts());
+    out.write(
+        ByteBuffer.allocate(HEAD_BYTES)
+            .putLong(digest(counts, newest.rare(), newest.version()))
+            .putInt(newest.version())
+            .putLong(newest.listings())
+            .putInt(counts.length)
+            .array());
+    out.write(counts);
+    RareCounts rare = newest.rare();
+    if (rare != null) {
+      write(rare, out);
     }
   }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.LongPredicate;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -16,6 +17,15 @@ public final class Syncs {
 
   /** The files and folders that were synced, in order, by their names at the time. */
   public static List<Path> during(Callable<?> work) throws Exception {
+    return during(work, thread -> thread == Thread.currentThread().threadId());
+  }
+
+  /** The same, with those of other threads. */
+  public static List<Path> onAnyThreadDuring(Callable<?> work) throws Exception {
+    return during(work, _ -> true);
+  }
+
+  private static List<Path> during(Callable<?> work, LongPredicate ofThread) throws Exception {
     Path dump = Files.createTempFile("syncs", ".jfr");
     try (var recording = new Recording()) {
       recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
@@ -24,7 +34,7 @@ public final class Syncs {
       recording.stop();
       recording.dump(dump);
       return RecordingFile.readAllEvents(dump).stream()
-          .filter(event -> event.getThread().getJavaThreadId() == Thread.currentThread().threadId())
+          .filter(event -> ofThread.test(event.getThread().getJavaThreadId()))
           .sorted(Comparator.comparing(RecordedEvent::getStartTime))
           .map(event -> Path.of(event.getString("path")))
           .toList();

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link BaseFile} from start to end, to its file and to the memory that will be searched.
- * It never syncs: a file that a crash cuts short fails its checksum, and its listings are indexed
- * again.
+ * It does not sync: a file that a crash cuts short fails its checksum.
  */
 final class FileWriter implements AutoCloseable {
   private static final int BUFFER_BYTES = Packing.BLOCK_BYTES;

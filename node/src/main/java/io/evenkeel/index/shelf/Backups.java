@@ -37,6 +37,11 @@ final class Backups {
     }
   }
 
+  /** Takes over the file of a base whose listings have all been copied to the delta. */
+  void adopt(Path file) {
+    written.add(file);
+  }
+
   boolean isRunning() {
     return running != null;
   }

@@ -6,6 +6,7 @@ import io.evenkeel.index.base.Layout;
 import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.runtime.Parallel;
 import io.evenkeel.runtime.Platform;
 import java.io.IOException;
@@ -44,7 +45,7 @@ final class BaseFolder {
   /** Opens each file that is whole, and deletes the rest. */
   List<Base> openAll() throws IOException {
     intact = Files.isDirectory(path);
-    Files.createDirectories(path);
+    DurableFiles.createFolder(path);
     Map<Path, Base> bases = new ConcurrentSkipListMap<>();
     try (Stream<Path> files = Files.list(path)) {
       Parallel.forEach(files.sorted().toList(), file -> open(file, bases));

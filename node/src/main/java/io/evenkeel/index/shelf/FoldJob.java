@@ -10,6 +10,7 @@ import io.evenkeel.index.base.Seating;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.runtime.Background;
+import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.SystemThreads;
@@ -97,7 +98,7 @@ final class FoldJob {
         .execute(
             () -> {
               try {
-                result.complete(write(file, folder.layout(), leavesOnDisk));
+                result.complete(synced(write(file, folder.layout(), leavesOnDisk)));
               } catch (IOException | InterruptedException | RuntimeException | Error e) {
                 result.completeExceptionally(lackedRoom(e, folder) ? new NoRoomException(e) : e);
               }
@@ -143,6 +144,17 @@ final class FoldJob {
       }
     } finally {
       LARGE_FOLDS.release(large);
+    }
+  }
+
+  /** Its sources' files are deleted next, and that can reach the disk first. */
+  private static Fold synced(Fold fold) throws IOException {
+    try {
+      DurableFiles.keep(fold.base().path());
+      return fold;
+    } catch (IOException e) {
+      fold.base().discard();
+      throw e;
     }
   }
 

@@ -306,11 +306,14 @@ public final class Shelf implements AutoCloseable {
     }
     Held small = sealed.getLast();
     int firstKept = copySome(small.live());
-    if (small.segment() instanceof Base base && !base.isIntact(new Cancellation())) {
+    var base = (Base) small.segment();
+    if (!base.isIntact(new Cancellation())) {
       throw new IOException(base.path() + " is damaged");
     }
     if (firstKept < 0) {
-      drop(small);
+      sealed.remove(small);
+      open.backups.adopt(base.path());
+      small.close();
     } else {
       small.killBelow(firstKept);
     }

@@ -17,6 +17,7 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.Tmpfs;
+import io.evenkeel.testing.Syncs;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -112,6 +113,37 @@ class ShelfTest {
 
     assertThat(shelf.segments()).map(LiveSegment::liveCount).containsExactly(6750, 1144);
     assertThat(rows(shelf.segments()).subList(0, before.size())).isEqualTo(before);
+  }
+
+  @Test
+  void aSmallBaseThatHasGoneBackIntoTheDeltaKeepsItsFileUntilThatIsFolded() throws IOException {
+    add(6750 + 1024, CALM);
+    restart();
+    Path small = ((Base) shelf.segments().get(1).segment()).path();
+
+    add(120, CALM);
+    assertThat(shelf.segments()).map(LiveSegment::liveCount).containsExactly(6750, 1144);
+    assertThat(small).exists();
+
+    add(3375 - 1144, CALM);
+    assertThat(folder.toFile().list()).hasSize(1);
+  }
+
+  @Test
+  void aBaseThatHasReplacedItsSourcesIsSyncedWithItsFolder() throws Exception {
+    add(2999, CALM);
+    Path source = ((Base) shelf.segments().getFirst().segment()).path();
+
+    List<Path> synced =
+        Syncs.onAnyThreadDuring(
+            () -> {
+              add(1, CALM);
+              return null;
+            });
+
+    assertThat(source).doesNotExist();
+    Path folded = ((Base) shelf.segments().getFirst().segment()).path();
+    assertThat(synced).containsSubsequence(folded, folder);
   }
 
   @Test
