@@ -5,7 +5,7 @@
 
   <groupId>io.evenkeel</groupId>
   <artifactId>evenkeel</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Evenkeel</name>
   <description>A document-partitioned search index that keeps hot words level across servers.</description>

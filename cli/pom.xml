@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.evenkeel</groupId>
     <artifactId>evenkeel</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>evenkeel-cli</artifactId>
   <description>The commands that set up, load and look after a cluster.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.evenkeel</groupId>
     <artifactId>evenkeel</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>evenkeel-node</artifactId>
   <description>Servers, routers and coordinators.</description>

@@ -201,9 +201,7 @@ public final class Coordinator {
   }
 
   private CompletableFuture<List<Address>> routersToPoll() {
-    return map().featureLevel() < Probe.AskCommits.LEVEL || !map().laidOut()
-        ? completedFuture(List.of())
-        : witnesses.all();
+    return !map().laidOut() ? completedFuture(List.of()) : witnesses.all();
   }
 
   private @Nullable Leadership leadership() {

@@ -19,9 +19,6 @@ public record LossCheck(
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int SERVERS_ASKED = 32;
 
-  /** Below this feature level only coordinators pass calls on, and no node says what it stores. */
-  private static final int LEVEL = 16;
-
   /**
    * Whether the server answers. One that is up, and whose groups are down all the same, counts only
    * if it has a sound copy of one of them, since they may be waiting for the copies that it has
@@ -52,18 +49,13 @@ public record LossCheck(
   }
 
   private CompletableFuture<Boolean> affirms(Address node, Bypass.Passable<Boolean> question) {
-    return map.featureLevel() < LEVEL
-        ? completedFuture(false)
-        : bypass
-            .callThrough(waysTo(node), node, question, TIMEOUT)
-            .thenApply(replies -> replies.contains(true));
+    return bypass
+        .callThrough(waysTo(node), node, question, TIMEOUT)
+        .thenApply(replies -> replies.contains(true));
   }
 
   private Stream<Address> waysTo(Address node) {
     Stream<Address> ways = Stream.concat(Stream.of(node), coordinators.stream());
-    if (map.featureLevel() < LEVEL) {
-      return ways;
-    }
     List<ServerInfo> servers =
         map.servers().stream().filter(each -> each.state() != ServerInfo.State.GONE).toList();
     int asked = Math.min(SERVERS_ASKED, servers.size());

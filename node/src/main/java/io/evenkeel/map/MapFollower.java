@@ -256,6 +256,7 @@ public final class MapFollower extends MapHistory {
 
   private void take(ClusterMap next) {
     boolean placeChanges = current().version() == 0 || current().laidOut() != next.laidOut();
+    network.level().raise(next.featureLevel()); // Whatever the map allows, a frame can carry.
     advance(next);
     if (placeChanges) {
       findPlace();

@@ -40,10 +40,6 @@ public record RouterBeacon(
   }
 
   private void tell(Address coordinator, Address hop) {
-    int level = maps.current().featureLevel();
-    if (level >= Probe.AskCommits.LEVEL) {
-      network.level().raise(level); // The map can come before any frame of its level.
-      var _ = bypass.callThrough(Stream.of(hop), coordinator, new Running(network.self()), PERIOD);
-    }
+    var _ = bypass.callThrough(Stream.of(hop), coordinator, new Running(network.self()), PERIOD);
   }
 }

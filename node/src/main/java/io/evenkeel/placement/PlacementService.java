@@ -289,7 +289,6 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     if (counter.exact().isDone() && teller.isFunded()) {
       Replica run = lastMap.server(host.server()).replica();
       returning.heard(run);
-      host.network().level().raise(Readmission.Back.LEVEL); // The map has that level.
       reporter.tellWatchers(new Readmission.Back(run));
     }
   }

@@ -72,7 +72,7 @@ final class Readmission {
   static CompletableFuture<Void> start(Loop loop, MapSource maps, Parts parts) {
     var readmission = new Readmission(loop, maps, parts);
     ClusterMap map = maps.current();
-    if (map.featureLevel() >= Back.LEVEL && !map.indexes().isEmpty()) {
+    if (!map.indexes().isEmpty()) {
       loop.execute(readmission::tick);
     } else {
       readmission.levelled.complete(null);

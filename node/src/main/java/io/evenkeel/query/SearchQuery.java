@@ -11,7 +11,6 @@ import io.evenkeel.query.parse.SortField;
 import io.evenkeel.query.parse.SortParser;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
-import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Options;
@@ -90,7 +89,7 @@ record SearchQuery(
             ? Node.ALL
             : new QueryParser(context).filter(circumstances.filter());
     if (circumstances.purpose() == Circumstances.Purpose.SCROLL && search.get("slice") != null) {
-      scope = Nodes.filtered(scope, slice(search.object("slice"), context));
+      scope = Nodes.filtered(scope, slice(search.object("slice")));
     }
     context.preliminaries().narrowTo(scope);
     context.hideFromHits();
@@ -149,8 +148,7 @@ record SearchQuery(
   }
 
   /** Slices by id are as good as those by any field, and no edit moves a listing between them. */
-  private static Node slice(Options options, ParseContext context) {
-    context.requireLevel(PinnedView.LEVEL, "[slice]");
+  private static Node slice(Options options) {
     options.require("id");
     options.require("max");
     options.get("field");

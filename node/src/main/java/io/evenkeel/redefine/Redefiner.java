@@ -290,8 +290,7 @@ public final class Redefiner {
               Build build = report.build;
               watch.build = build;
               String failure = build.failure();
-              if (!build.unmapped().isEmpty()
-                  && parts.maps().current().featureLevel() >= Build.MAPS_FROM_LEVEL) {
+              if (!build.unmapped().isEmpty()) {
                 map(watch, build.unmapped());
               } else if (failure != null) {
                 fail(watch, failure);

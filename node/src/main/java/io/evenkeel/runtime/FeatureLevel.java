@@ -19,7 +19,7 @@ public final class FeatureLevel {
   public static final int FIRST = 15;
 
   /** The range that this release speaks. */
-  public static final int OLDEST = 16;
+  public static final int OLDEST = 17;
 
   public static final int NEWEST = 18;
 
@@ -28,7 +28,7 @@ public final class FeatureLevel {
   /** Every node answers this. */
   public record AskSupported() implements NodeRequest<Supported> {}
 
-  public record Supported(int newest, @Since(Release.LEVEL) @Nullable String release) {}
+  public record Supported(int newest, @Since(17) @Nullable String release) {}
 
   /** Stands for a frame of a level that this node no longer reads. It is never sent. */
   record Outdated() implements Message {}

@@ -37,7 +37,7 @@ final class MappingParser {
   private int nestedFields;
   private List<Glob> unshown = List.of();
   private DynamicTemplates templates = DynamicTemplates.NONE;
-  private @Nullable String novelty;
+  private boolean omitsNorms;
 
   /** {@code added} maps a path to the mapping version that added it. */
   MappingParser(Analyzers analyzers, JsonNode added) {
@@ -59,10 +59,6 @@ final class MappingParser {
     }
     source.finish();
     templates = DynamicTemplates.parse(options.list(DynamicTemplates.KEY), analyzers);
-    novelty =
-        source.has("excludes")
-            ? "_source.excludes"
-            : options.has(DynamicTemplates.KEY) ? DynamicTemplates.KEY : null;
     byPath.put("", branch("", options, Mapped.Dynamic.TRUE, null));
     options.finish();
     byPath.values().forEach(this::checkCopies);
@@ -193,14 +189,9 @@ final class MappingParser {
     return templates;
   }
 
-  /** Something that was parsed which nodes of feature level 16 cannot read, if anything was. */
-  @Nullable String novelty() {
-    return novelty;
-  }
-
-  private <T> T novel(String name, T part) {
-    novelty = name;
-    return part;
+  /** Whether any text that was parsed has no norms. */
+  boolean omitsNorms() {
+    return omitsNorms;
   }
 
   /** What was parsed that a new mapping is refused for, though a stored one is not. */
@@ -232,10 +223,10 @@ final class MappingParser {
             normalizer == null ? null : analyzers.normalizer(normalizer),
             options.integer("ignore_above", Integer.MAX_VALUE, 0, Integer.MAX_VALUE));
       }
-      case AS_YOU_TYPE -> novel(name, text(options));
-      case "ip" -> novel(name, new FieldType.Ip());
+      case AS_YOU_TYPE -> text(options);
+      case "ip" -> new FieldType.Ip();
       case "integer_range", "long_range", "float_range", "double_range", "date_range" ->
-          novel(name, range(name, options));
+          range(name, options);
       case "boolean" -> new FieldType.Bool();
       case "byte", "short", "integer", "long", "float", "double" ->
           new FieldType.Numeric(
@@ -308,7 +299,8 @@ final class MappingParser {
   }
 
   private FieldType text(Options options) {
-    boolean norms = options.flag("norms", true) || novel("norms", false);
+    boolean norms = options.flag("norms", true);
+    omitsNorms |= !norms;
     if (!options.text("index_options", "").equals("offsets")) {
       options.allowOnly("index_options", "positions");
     }

@@ -70,7 +70,7 @@ public final class Schema {
   private final List<Mapped.Leaf> leaves;
   private final List<Glob> unshown;
   private final DynamicTemplates templates;
-  private final @Nullable String novelty;
+  private final boolean omitsNorms;
   private final int mostNestedObjects;
   private final int resultWindow;
   private final int edition;
@@ -100,7 +100,7 @@ public final class Schema {
     root = whole.root;
     unshown = whole.unshown;
     templates = whole.templates;
-    novelty = whole.novelty;
+    omitsNorms = whole.omitsNorms;
     mostNestedObjects = whole.mostNestedObjects;
     resultWindow = whole.resultWindow;
     edition = whole.edition;
@@ -173,7 +173,7 @@ public final class Schema {
     MappingMerge.checkCount(sorted.size() - 1);
     unshown = parser.unshown();
     templates = parser.templates();
-    novelty = parser.novelty();
+    omitsNorms = parser.omitsNorms();
     byPath = new HashMap<>(sorted);
     root = (Mapped.Branch) requireNonNull(byPath.get(""));
     leaves =
@@ -262,11 +262,6 @@ public final class Schema {
     return flaws;
   }
 
-  /** Whether it breaks a rule for new definitions that came after it was first stored. */
-  public boolean isFlawed() {
-    return !flaws.isEmpty();
-  }
-
   /**
    * The oldest of the {@link WritableVersions}.
    *
@@ -329,15 +324,10 @@ public final class Schema {
 
   /** Whether it is a text whose length has no say in its score. */
   public boolean lacksNorms(String path) {
-    return novelty != null // Which spares most searches the look-up.
+    return omitsNorms // Which spares most searches the look-up.
         && byPath.get(path) instanceof Mapped.Leaf leaf
         && leaf.type() instanceof FieldType.Text text
         && !text.norms();
-  }
-
-  /** A type or option in it that nodes of feature level 16 cannot read, if it has one. */
-  public @Nullable String novelty() {
-    return novelty == null && next != null ? next.novelty : novelty;
   }
 
   boolean detectsDates() {

@@ -8,7 +8,6 @@ import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.PeerFigures;
 import io.evenkeel.fanout.Topology;
 import io.evenkeel.index.Edition;
-import io.evenkeel.map.Checkpoint;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.pinned.Views;
@@ -94,16 +93,11 @@ public final class SearchService {
     statistics = new StatisticsClients(costlyLoop, calls, maps, topology::allRouters, unpacking);
     weights = new CursorWeights(statistics, maps);
     absences = new AbsenceWatch(costlyLoop, maps);
-    views = new Views(costlyLoop, calls, maps, this::checkpoint);
+    views = new Views(costlyLoop, calls, maps, index -> costly.parts.documents.checkpoint(index));
   }
 
   public Views views() {
     return views;
-  }
-
-  /** See {@link DocumentClient#checkpoint}. */
-  public CompletableFuture<Checkpoint> checkpoint(IndexInfo index) {
-    return costly.parts.documents.checkpoint(index);
   }
 
   /** Where the time of its cheap searches has gone. */

@@ -170,19 +170,12 @@ public final class ServerWiring implements AutoCloseable {
   private List<Object> tellTroubles() {
     var all = new ArrayList<>(troubles.get().told());
     placement.lapse().ifPresent(all::add);
-    int level = host.maps.current().featureLevel();
-    int ofAnyLevel = all.size();
-    if (replication.isStuck() && level >= Stuck.LEVEL) {
+    if (replication.isStuck()) {
       all.add(new Stuck(self));
     }
-    if (level >= Joiner.LEVEL) {
-      replication.joiners().forEach(server -> all.add(new Joiner(server)));
-    }
-    if (isCold() && level >= Cold.LEVEL) {
+    replication.joiners().forEach(server -> all.add(new Joiner(server)));
+    if (isCold()) {
       all.add(new Cold(self));
-    }
-    if (all.size() > ofAnyLevel) {
-      host.network.level().raise(level); // The map can come before any frame of its level.
     }
     return all;
   }

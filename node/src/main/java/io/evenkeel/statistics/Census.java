@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * one range of keys at a time. So the sums are exact, and no message grows with the vocabulary.
  */
 final class Census {
-  /** The feature level from which rare terms are counted. */
-  private static final int RARE_LEVEL = 17;
 
   /**
    * Asks each server for the counts of its shares.
@@ -156,13 +154,9 @@ final class Census {
         ask.edition, ask.recount, tally -> TermCounts.of(served.segments(), passedUp(), tally));
   }
 
-  boolean countsRareTerms() {
-    return maps.current().featureLevel() >= RARE_LEVEL;
-  }
-
   /** Gives nothing if too many servers were missing. To be called in the loop. */
   CompletableFuture<Optional<Result>> take(Order order) {
-    return take(order, order.rareExpected && countsRareTerms());
+    return take(order, order.rareExpected);
   }
 
   private CompletableFuture<Optional<Result>> take(Order order, boolean tallied) {
@@ -175,7 +169,7 @@ final class Census {
                 return completedFuture(Optional.empty());
               }
               TermCounts spelled = all.commonest(order.spelled);
-              if (spelled.floor() == 0 || !countsRareTerms()) {
+              if (spelled.floor() == 0) {
                 return completedFuture(Optional.of(new Result(spelled, null, gathered.missing())));
               }
               return recount == null

@@ -3,7 +3,6 @@ package io.evenkeel.statistics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.index.Edition;
-import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
@@ -31,20 +30,18 @@ final class OtherRouters {
   record CatchUp(Map<Edition, Integer> versions) implements NodeRequest<Boolean> {}
 
   private final Calls calls;
-  private final MapSource maps;
   private final Supplier<Set<Address>> routers;
   private CatchUp last = new CatchUp(Map.of());
   private CompletableFuture<?> answered = completedFuture(null);
 
-  OtherRouters(Calls calls, MapSource maps, Supplier<Set<Address>> routers) {
+  OtherRouters(Calls calls, Supplier<Set<Address>> routers) {
     this.calls = calls;
-    this.maps = maps;
     this.routers = routers;
   }
 
   /** Never fails. */
   synchronized CompletableFuture<?> tell(Map<Edition, Integer> versions) {
-    if (!versions.equals(last.versions) && maps.current().featureLevel() >= LEVEL) {
+    if (!versions.equals(last.versions)) {
       last = new CatchUp(versions);
       answered =
           Futures.all(

@@ -306,7 +306,7 @@ public final class Publisher {
             poll -> {
               Size size = poll.sizes().get(edition);
               Published newest = versions.newest();
-              if (newest != null && newest.lacksRareTerms() && census.countsRareTerms()) {
+              if (newest != null && newest.lacksRareTerms()) {
                 recounts.counted(Size.of(newest.listings())); // The feature level has risen since.
                 recounts.mayBeOld();
               }

@@ -27,7 +27,7 @@ public final class StatisticsClients {
   /** A new version is unpacked on the executor, which takes too long for the loop. */
   public StatisticsClients(
       Loop loop, Calls calls, MapSource maps, Supplier<Set<Address>> routers, Executor unpacking) {
-    others = new OtherRouters(calls, maps, routers);
+    others = new OtherRouters(calls, routers);
     this.maps = maps;
     var keepers = new Keepers(maps);
     notes = new KeptNotes(loop, calls, keepers);

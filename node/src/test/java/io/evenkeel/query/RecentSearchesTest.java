@@ -116,7 +116,6 @@ class RecentSearchesTest {
                 List.of(),
                 List.of(),
                 none.purpose(),
-                16,
                 false,
                 null,
                 Map.of())),

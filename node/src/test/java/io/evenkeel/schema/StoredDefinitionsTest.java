@@ -38,7 +38,7 @@ class StoredDefinitionsTest {
   void aNullValueThatNoLongerFitsRefusesOnlyNulls() {
     String body = dated("yyyy-MM-dd HH:mm z", "1970-01-01 12:00 IST");
     Schema schema = Schema.parse(Definitions.defineRestored(bytes(body)));
-    assertThat(schema.isFlawed()).isTrue();
+    assertThat(schema.flaws()).isNotEmpty();
     assertThatThrownBy(() -> schema.check(bytes("{'at':null}"))).hasMessageContaining("IST");
     var added = schema.check(bytes("{'at':'2020-01-01 12:00 UTC','pay':1}")).newFields();
     assertThat(Schema.parse(schema.changed().withMappings(added, 2)).has("pay")).isTrue();

@@ -1,7 +1,9 @@
 package io.evenkeel.sim;
 
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.Message;
+import io.evenkeel.runtime.Wrapper;
 import io.evenkeel.wire.Codec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,7 +68,7 @@ public final class SimWorld {
   private long order;
   private String running = "";
 
-  private boolean carriesLevels = Boolean.getBoolean("sim.levels");
+  private boolean holdsOldestLevel;
 
   public SimWorld(long seed) {
     this.seed = seed;
@@ -96,9 +98,12 @@ public final class SimWorld {
     return node;
   }
 
-  /** Has each message raise its receiver to its sender's feature level, as a real frame does. */
-  public void carryLevels() {
-    carriesLevels = true;
+  /**
+   * As in an upgrade that never ends: the coordinators do not learn which levels the nodes support,
+   * and every message loses what the oldest level lacks.
+   */
+  public void holdOldestLevel() {
+    holdsOldestLevel = true;
   }
 
   public void weather(Weather weather) {
@@ -211,10 +216,16 @@ public final class SimWorld {
     if (nowNanos / 1_000_000 >= TRACE_FROM_MILLIS) {
       System.err.println(sender.self().host() + " > " + to.host() + " " + message);
     }
+    if (holdsOldestLevel
+        && message instanceof Wrapper ask
+        && ask.content() instanceof FeatureLevel.AskSupported) {
+      return;
+    }
     if (filter.drops(sender.self(), to, message) || random.nextDouble() < weather.lossRate) {
       return;
     }
-    byte[] bytes = encodes ? MESSAGES.encode(message) : null;
+    byte[] bytes =
+        encodes || holdsOldestLevel ? MESSAGES.encodeAfter(new byte[0], message, format()) : null;
     long heldNanos =
         message.bulky()
             ? Math.max(0, bulkHeldUntilNanos.getOrDefault(sender.self(), 0L) - nowNanos)
@@ -225,6 +236,10 @@ public final class SimWorld {
           leavesInNanos + heldNanos + queuedNanos + delayNanos(),
           () -> arrive(sender, to, message, bytes));
     }
+  }
+
+  private int format() {
+    return holdsOldestLevel ? FeatureLevel.OLDEST : FeatureLevel.NEWEST;
   }
 
   private long delayNanos() {
@@ -239,10 +254,8 @@ public final class SimWorld {
     }
     SimNode receiver = nodes.get(to);
     if (receiver != null && receiver.isAlive()) {
-      if (carriesLevels) {
-        receiver.level().raise(sender.level().current());
-      }
-      receiver.receive(from, () -> bytes == null ? message : MESSAGES.decode(bytes));
+      receiver.level().raise(sender.level().current()); // As a real frame does.
+      receiver.receive(from, () -> bytes == null ? message : MESSAGES.decode(bytes, format()));
     } else if ((receiver == null || receiver.refusesConnections()) && !isCut(to, from)) {
       sender.refusedBy(to);
     }

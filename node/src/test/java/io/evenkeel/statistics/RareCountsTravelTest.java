@@ -89,21 +89,6 @@ class RareCountsTravelTest {
     assertThat(newRouter().newest().docCount("title")).isZero();
   }
 
-  @Test
-  void theyAreCountedOnceTheFeatureLevelHasRisen() {
-    start(5, 16);
-    StatisticsClient router = newRouter();
-    Statistics before = router.newest();
-    assertThat(before.docFreq("title", "w5000")).isEqualTo(before.docFreq("title", "unseen"));
-
-    maps.apply(maps.current().raising(17));
-    world.runFor(Duration.ofSeconds(70));
-    Statistics after = newRouter().newest();
-
-    assertThat(after.version()).isNotEqualTo(before.version());
-    assertExact(after);
-  }
-
   private static void assertExact(Statistics statistics) {
     assertThat(statistics.terms("title")).hasSize(1_000);
     assertThat(IntStream.range(0, WORDS))

@@ -57,7 +57,7 @@ class EarlierReleasesIT {
   }
 
   static Stream<Path> releasesWithRepositories() {
-    return Stream.of("2e4dda70.zip", "7b49efde.zip")
+    return Stream.of("2e4dda70.zip", "7b49efde.zip", "be0724e9.zip")
         .map(name -> Path.of("devtools/src/test/resources/releases", name));
   }
 

@@ -41,9 +41,6 @@ final class TrioSwaps {
   private static final Logger LOG = LoggerFactory.getLogger(TrioSwaps.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /** Copies wait until the upgrade is over, so that they are not in its way. */
-  private static final int LEVEL = 17;
-
   /** The cluster must have been calm for so long. A lost server's successor often comes sooner. */
   static final Duration CALM = Duration.ofMinutes(10);
 
@@ -104,8 +101,7 @@ final class TrioSwaps {
   }
 
   private static boolean isCalm(ClusterMap map) {
-    return map.featureLevel() >= LEVEL
-        && !map.isSplitting()
+    return !map.isSplitting()
         && map.servers().stream()
             .allMatch(
                 each ->

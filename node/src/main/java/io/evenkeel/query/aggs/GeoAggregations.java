@@ -37,7 +37,7 @@ final class GeoAggregations {
     String field = field(context, options, "geo_distance");
     GeoPoint origin = GeoPoint.parse(options.require("origin"));
     double unit = Units.metersPer(options.text("unit", "m"));
-    boolean onPlane = GeoQueries.isOnPlane(context, options);
+    boolean onPlane = GeoQueries.isOnPlane(options);
     return RangeBuckets.ofDistances(
         options,
         (from, to) -> {

@@ -1,7 +1,6 @@
 package io.evenkeel.query.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param pipelines gives the stored search pipeline of a name, or throws
  * @param findings those of the {@link Preliminaries} that have run so far
  * @param expansions those of its words that are known
- * @param featureLevel the cluster's, which says what its servers can read in a plan
  * @param onSomeServers whether it searches the listings of only some servers
  * @param shownKeys null unless an earlier try made too many buckets on a server, so that this one
  *     makes fewer. Then the keys that each facet in order of a metric is known to show
@@ -29,7 +27,6 @@ public record Circumstances(
     List<Preliminaries.Finding> findings,
     List<Expansions.Known> expansions,
     Purpose purpose,
-    int featureLevel,
     boolean onSomeServers,
     @Nullable Map<Integer, Set<String>> shownKeys,
     Map<TermsLookup, List<String>> lookedUp) {
@@ -50,7 +47,6 @@ public record Circumstances(
           List.of(),
           List.of(),
           Purpose.SEARCH,
-          FeatureLevel.NEWEST,
           false,
           null,
           Map.of());
@@ -68,15 +64,7 @@ public record Circumstances(
 
   public Circumstances withPurpose(Purpose other) {
     return new Circumstances(
-        filter,
-        pipelines,
-        findings,
-        expansions,
-        other,
-        featureLevel,
-        onSomeServers,
-        shownKeys,
-        lookedUp);
+        filter, pipelines, findings, expansions, other, onSomeServers, shownKeys, lookedUp);
   }
 
   public Circumstances withEarlier(Preliminaries.Finding finding) {
@@ -86,7 +74,6 @@ public record Circumstances(
         Stream.concat(Stream.of(finding), findings.stream()).toList(),
         expansions,
         purpose,
-        featureLevel,
         onSomeServers,
         shownKeys,
         lookedUp);
@@ -99,7 +86,6 @@ public record Circumstances(
         findings,
         Stream.concat(more.stream(), expansions.stream()).toList(),
         purpose,
-        featureLevel,
         onSomeServers,
         shownKeys,
         lookedUp);
@@ -107,32 +93,16 @@ public record Circumstances(
 
   public Circumstances withSomeServers() {
     return new Circumstances(
-        filter, pipelines, findings, expansions, purpose, featureLevel, true, shownKeys, lookedUp);
+        filter, pipelines, findings, expansions, purpose, true, shownKeys, lookedUp);
   }
 
   public Circumstances withFewerBuckets(Map<Integer, Set<String>> keys) {
     return new Circumstances(
-        filter,
-        pipelines,
-        findings,
-        expansions,
-        purpose,
-        featureLevel,
-        onSomeServers,
-        keys,
-        lookedUp);
+        filter, pipelines, findings, expansions, purpose, onSomeServers, keys, lookedUp);
   }
 
   public Circumstances withLookedUp(Map<TermsLookup, List<String>> values) {
     return new Circumstances(
-        filter,
-        pipelines,
-        findings,
-        expansions,
-        purpose,
-        featureLevel,
-        onSomeServers,
-        shownKeys,
-        values);
+        filter, pipelines, findings, expansions, purpose, onSomeServers, shownKeys, values);
   }
 }

@@ -2,7 +2,6 @@ package io.evenkeel.query.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.plan.Node;
-import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
@@ -45,10 +44,8 @@ public final class GeoQueries {
         : Node.NONE;
   }
 
-  /** Reads {@code distance_type}. Servers of an earlier feature level measure only arcs. */
-  public static boolean isOnPlane(ParseContext context, Options options) {
-    return options.choice("distance_type", Measure.ARC) == Measure.PLANE
-        && context.circumstances().featureLevel() >= SortKey.OnPlane.LEVEL;
+  public static boolean isOnPlane(Options options) {
+    return options.choice("distance_type", Measure.ARC) == Measure.PLANE;
   }
 
   static Node box(ParseContext context, Options options) {

@@ -45,11 +45,10 @@ final class KnnQuery {
     Node allowed = filter == null ? Node.ALL : queries.filter(filter);
     Node chosen;
     if (k > 0) {
-      Node ranking =
-          measuresDistances(context) ? new Node.Within(near, Double.POSITIVE_INFINITY, true) : near;
+      Node ranking = new Node.Within(near, Double.POSITIVE_INFINITY, true);
       chosen = context.preliminaries().amongBest(Nodes.filtered(ranking, allowed), k);
     } else if (options.has("max_distance")) {
-      chosen = within(context, near, maxDistance);
+      chosen = within(near, maxDistance);
     } else {
       chosen = new Node.MinScore(near, (float) minScore);
     }
@@ -60,17 +59,9 @@ final class KnnQuery {
   }
 
   /** The score rules out most listings cheaply, but is too coarse to decide. */
-  private static Node within(ParseContext context, Node.Near near, double maxDistance) {
+  private static Node within(Node.Near near, double maxDistance) {
     float least = (float) near.space().score(maxDistance);
-    if (!measuresDistances(context)) {
-      context.refuseInWrite("[max_distance] until every node is upgraded");
-      return new Node.MinScore(near, least);
-    }
     return Nodes.filtered(
         Nodes.unscored(new Node.MinScore(near, least)), new Node.Within(near, maxDistance, false));
-  }
-
-  private static boolean measuresDistances(ParseContext context) {
-    return context.circumstances().featureLevel() >= Node.Within.LEVEL;
   }
 }

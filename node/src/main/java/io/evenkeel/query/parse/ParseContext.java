@@ -141,14 +141,6 @@ public final class ParseContext {
     return circumstances;
   }
 
-  /** Throws a 400 unless every server can read the plans of that feature level. */
-  public void requireLevel(int level, String what) {
-    if (circumstances.featureLevel() < level) {
-      throw ApiException.badRequest(
-          what + " needs feature level " + level + ". Finish the upgrade of every node first");
-    }
-  }
-
   /** Throws a 400 in a write by query, for something whose matches are not exact. */
   void refuseInWrite(String what) {
     if (circumstances.purpose() == Circumstances.Purpose.WRITE) {

@@ -88,7 +88,6 @@ final class Scripts {
   }
 
   static Script read(ParseContext context, ScriptText text, Use use) {
-    context.requireLevel(Script.LEVEL, "a script or [terms_set]");
     for (int i = 0; i < CLAUSES; i++) {
       context.countClause();
     }

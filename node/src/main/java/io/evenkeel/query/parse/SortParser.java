@@ -38,7 +38,6 @@ public final class SortParser {
     MAX
   }
 
-  private static final int WEIGHTS_LEVEL = 17;
   private static final int MAX_KEYS = 16;
   private static final int MAX_ORIGINS = 100;
 
@@ -77,7 +76,6 @@ public final class SortParser {
     if (name.equals("_weights")
         && context.schema().field(name) == null
         && !options.has("unmapped_type")) {
-      context.requireLevel(WEIGHTS_LEVEL, "a sort by [_weights]");
       options.choice("order", Order.ASC);
       return keyword(SortKey.Keyword.WEIGHTS);
     }
@@ -232,7 +230,7 @@ public final class SortParser {
 
   private SortField distance(Options options, boolean descending, boolean useMax, boolean nested) {
     double unit = Units.metersPer(options.text("unit", "m"));
-    boolean onPlane = GeoQueries.isOnPlane(context, options);
+    boolean onPlane = GeoQueries.isOnPlane(options);
     options.allowOnly("validation_method", "strict");
     boolean ignoreUnmapped = options.flag("ignore_unmapped", false);
     String path = options.soleRemaining("field");

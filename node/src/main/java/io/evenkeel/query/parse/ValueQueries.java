@@ -243,7 +243,6 @@ final class ValueQueries {
   }
 
   Node regexp(String path, Options options) {
-    context.requireLevel(Node.Regexp.LEVEL, "[regexp]");
     boolean caseless = options.flag("case_insensitive", false);
     String value = options.text("value");
     int flags =

@@ -221,7 +221,7 @@ public sealed interface Node {
 
   /**
    * The filter's listings. As a plan's whole post filter, it also leaves those that do not follow
-   * the cursor out of the total.
+   * the cursor out of the total. Only a scroll that 0.3.0 continues from the release before has it.
    */
   @Since(Checkpoint.LEVEL)
   record PastCursor(Node filter) implements Node {}

@@ -30,7 +30,6 @@ record PrefixTiers(int edits, boolean transpositions, int shortest, int fixed, b
   record Tier(Node inputs, int boost) {}
 
   static PrefixTiers parse(ParseContext context, JsonNode json) {
-    context.requireLevel(Node.NearPrefix.LEVEL, "a fuzzy completion");
     Options options =
         ParseContext.options(json.isBoolean() ? StrictJson.newObject() : json, "fuzzy");
     boolean auto = options.text("fuzziness", "auto").matches("(?i)auto(:\\d+,\\d+)?");

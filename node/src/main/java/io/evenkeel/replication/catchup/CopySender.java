@@ -24,9 +24,6 @@ public final class CopySender {
   private static final Logger LOG = LoggerFactory.getLogger(CopySender.class);
   private static final long RESEND = Timing.SECOND;
 
-  /** The feature level from which a copy ends with the entries that a log has yet to ship. */
-  private static final int HISTORY_LEVEL = 16;
-
   private final Member member;
   private final Host host;
   private final CopyBudget copies;
@@ -71,16 +68,14 @@ public final class CopySender {
       }
       LOG.info("Copying group {} to {}", member.id, host.name(to.server()));
       image = new GroupImage(host.store, member.id);
-      if (host.map.featureLevel() >= HISTORY_LEVEL) {
-        Ranges ranges = host.map.ranges();
-        unshipped =
-            host.history.unshipped(
-                image.state(),
-                depth -> ranges.atDepth(depth).ancestorOf(member.id),
-                host.parts.limits().copyPieceBytes());
-      }
-      takenNanos = host.now();
+      Ranges ranges = host.map.ranges();
+      unshipped =
+          host.history.unshipped(
+              image.state(),
+              depth -> ranges.atDepth(depth).ancestorOf(member.id),
+              host.parts.limits().copyPieceBytes());
     }
+    takenNanos = host.now();
     if (untaken == null) {
       sendNext();
     } else if (host.now() - sentNanos > RESEND) {

@@ -85,7 +85,7 @@ final class Referrals {
   synchronized boolean holds(Address router, Message.ToRelay search, Message message) {
     Audience audience = search.isPassedOn() ? roots : relays;
     List<Address> servers = audience.newTo(router);
-    if (servers.isEmpty() || router.equals(calls.self()) || network.level().current() < LEVEL) {
+    if (servers.isEmpty() || router.equals(calls.self())) {
       return false;
     }
     long last = audience.last;

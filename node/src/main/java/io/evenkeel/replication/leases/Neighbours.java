@@ -87,9 +87,7 @@ public final class Neighbours {
     peers.values().forEach(peer -> peer.useGrants(mapVersion));
     List<Address> addresses =
         neighbours.stream().map(each -> map.server(each.server()).address()).distinct().toList();
-    if (exitWatch != null
-        && map.featureLevel() >= ExitNotice.LEVEL
-        && !addresses.equals(toldOnExit)) {
+    if (exitWatch != null && !addresses.equals(toldOnExit)) {
       toldOnExit = addresses;
       exitWatch.notifyOnExit(addresses);
     }

@@ -91,11 +91,7 @@ public final class Precedence {
     Replica peer = member.group().replicaOn(owner);
     long searchable = share.searchable(member);
     long position = log.overwrites().awaited(share::isEditedIn, searchable);
-    if (peer == null
-        || position == 0
-        || !isWorthAsking(owner, position)
-        || host.parts.network().level().current() < GiveWay.LEVEL
-        || !asking.add(owner)) {
+    if (peer == null || position == 0 || !isWorthAsking(owner, position) || !asking.add(owner)) {
       return;
     }
     long epoch = member.group().epoch();

@@ -7,7 +7,6 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.FeatureLevel.Supported;
 import io.evenkeel.runtime.Futures;
-import io.evenkeel.runtime.Release;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -50,10 +49,9 @@ public final class NodeReleases {
 
   CompletableFuture<Found> find(ClusterMap map) {
     List<Address> running = List.copyOf(routers.get());
-    int level = map.featureLevel();
-    var ofServers = named(map.servers().stream().map(each -> ask(each, level)), level);
-    var ofCoordinators = named(coordinators.stream().map(this::ask), level);
-    var ofRouters = named(running.stream().map(this::ask), level);
+    var ofServers = named(map.servers().stream().map(this::ask));
+    var ofCoordinators = named(coordinators.stream().map(this::ask));
+    var ofRouters = named(running.stream().map(this::ask));
     return CompletableFuture.allOf(ofServers, ofCoordinators, ofRouters)
         .thenApply(
             _ ->
@@ -71,13 +69,11 @@ public final class NodeReleases {
     return map;
   }
 
-  private CompletableFuture<Optional<Supported>> ask(ServerInfo server, int level) {
+  private CompletableFuture<Optional<Supported>> ask(ServerInfo server) {
     Told told = servers.get(server.id());
     if (!server.live()) {
       return CompletableFuture.completedFuture(Optional.empty());
-    } else if (told != null
-        && told.bootId == server.bootId()
-        && (told.reply.release() != null || level < Release.LEVEL)) {
+    } else if (told != null && told.bootId == server.bootId()) {
       return CompletableFuture.completedFuture(Optional.of(told.reply));
     }
     return ask(server.address())
@@ -95,9 +91,8 @@ public final class NodeReleases {
   }
 
   private static CompletableFuture<List<Optional<String>>> named(
-      Stream<CompletableFuture<Optional<Supported>>> replies, int level) {
+      Stream<CompletableFuture<Optional<Supported>>> replies) {
     return Futures.all(replies.toList())
-        .thenApply(
-            all -> all.stream().map(reply -> reply.map(its -> Release.of(its, level))).toList());
+        .thenApply(all -> all.stream().map(reply -> reply.map(Supported::release)).toList());
   }
 }

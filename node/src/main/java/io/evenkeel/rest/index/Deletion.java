@@ -71,9 +71,7 @@ final class Deletion implements AutoCloseable {
    */
   List<Long> toSeal(Command.ChangeIndexes command) {
     ClusterMap map = coordination.map();
-    return map.featureLevel() < Seal.LEVEL
-        ? List.of()
-        : command.deleted().stream().filter(id -> !isBeingRestored(map.index(id))).toList();
+    return command.deleted().stream().filter(id -> !isBeingRestored(map.index(id))).toList();
   }
 
   private static boolean isBeingRestored(@Nullable IndexInfo index) {

@@ -458,13 +458,9 @@ public final class Indexes {
 
   private boolean submit(CatalogChange change, Intent intent, Permit permit, LastStep last) {
     Command.ChangeIndexes command = change.command();
-    proposals().check(command, change.before().infos());
+    Proposals.check(command, change.before().infos());
     Command.ChangeIndexes ready = last.before(command);
     return ready != null && refuseInvalid(coordination.submit(ready, intent, permit)).isEmpty();
-  }
-
-  private Proposals proposals() {
-    return new Proposals(coordination.map().featureLevel());
   }
 
   /** Other rejections mean that another change came first, which the map then shows. */
@@ -506,7 +502,7 @@ public final class Indexes {
   /** Returns false if another change came first. */
   private boolean propose(OpenIndex index, String definition, Intent intent, Permit permit) {
     var command = new Command.UpdateIndex(index.id(), index.info().mappingVersion(), definition);
-    proposals().check(command, index.info());
+    Proposals.check(command, index.info());
     return refuseInvalid(coordination.submit(command, intent, permit)).isEmpty();
   }
 

@@ -16,16 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last check of each definition that a router proposes. The coordinators commit any text, so it
  * is read here as every node will read it. Each method throws a 400.
- *
- * @param featureLevel the cluster's
  */
-record Proposals(int featureLevel) {
-  /** A node of an earlier level ends when it meets a {@linkplain Schema#isFlawed flaw}. */
-  private static final int FLAWS_LEVEL = 16;
+final class Proposals {
+  private Proposals() {}
 
-  private static final int NOVELTIES_LEVEL = 17;
-
-  void check(Command.ChangeIndexes change, List<IndexInfo> before) {
+  static void check(Command.ChangeIndexes change, List<IndexInfo> before) {
     List<String> created =
         change.created() == null ? List.of() : List.of(change.created().definition());
     checkLengths(Stream.concat(created.stream(), change.redefined().values().stream()));
@@ -38,7 +33,7 @@ record Proposals(int featureLevel) {
     }
   }
 
-  void check(Command.UpdateIndex update, IndexInfo before) {
+  static void check(Command.UpdateIndex update, IndexInfo before) {
     checkLengths(Stream.of(update.definition()));
     checkText(update.definition(), before.definition());
   }
@@ -48,7 +43,7 @@ record Proposals(int featureLevel) {
     refuse(DefinitionLimits.problem(definitions));
   }
 
-  private void checkText(String definition, @Nullable String replaced) {
+  private static void checkText(String definition, @Nullable String replaced) {
     if (Surrogates.hasHalf(definition)) {
       refuse("the index's definition would have half of a surrogate pair");
     }
@@ -56,14 +51,7 @@ record Proposals(int featureLevel) {
     if (excess != null && (replaced == null || excess(replaced) == null)) {
       refuse("the index's settings, mappings and aliases must fit in one request: " + excess);
     }
-    Schema schema = Schema.parse(definition);
-    refuse(schema.problem());
-    if (schema.novelty() != null && featureLevel < NOVELTIES_LEVEL) {
-      refuse("a mapping can have [" + schema.novelty() + "] only once every node is upgraded");
-    }
-    if (replaced == null && schema.isFlawed() && featureLevel < FLAWS_LEVEL) {
-      refuse("a [null_value] of this mapping can be restored only once every node is upgraded");
-    }
+    refuse(Schema.parse(definition).problem());
   }
 
   /** Why it could not be one request, as it is when an export is loaded, or null if it could. */

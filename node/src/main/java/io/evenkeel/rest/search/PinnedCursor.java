@@ -1,18 +1,23 @@
 package io.evenkeel.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
 import io.evenkeel.map.Checkpoint;
 import io.evenkeel.pinned.Views;
 import io.evenkeel.query.Extras;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.parse.SortField;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.PinnedView;
+import io.evenkeel.query.result.Hit;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -28,20 +33,18 @@ record PinnedCursor(
     ScrollIds keeper,
     ObjectNode state,
     @Nullable Duration keepAlive,
-    Permit client)
-    implements ScrollCursor {
-  /** The id of the view that a place is in, if it is one of this class's. */
+    Permit client) {
+  /** The id of the view that a place is in, if it names one. */
   static OptionalLong viewOf(JsonNode place) {
     return place.has("view") ? OptionalLong.of(place.get("view").asLong()) : OptionalLong.empty();
   }
 
-  @Override
-  public String place() {
+  /** All that the next request needs of it, as JSON. */
+  String place() {
     return state.toString();
   }
 
-  @Override
-  public SearchResult first() {
+  SearchResult first() {
     Views.Opened<SearchResult> opened =
         views().open(matches.index().info(), false, this::search, client);
     PinnedView view = opened.view();
@@ -51,8 +54,8 @@ record PinnedCursor(
     return opened.first();
   }
 
-  @Override
-  public SearchResult next() {
+  /** Only the last page is short. */
+  SearchResult next() {
     if (state.path("left").asLong() <= 0) { // The closing page needs no view.
       return matches.page(null, weights, each -> each.withPlan(each.plan().within(Node.NONE)));
     }
@@ -117,8 +120,19 @@ record PinnedCursor(
     long left = hits < page.request().size() ? 0 : state.path("left").asLong() - hits;
     state.put("left", left).put("keep", keepMillis()).put("turn", state.path("turn").asLong() + 1);
     if (hits > 0) {
-      state.set("sort", ScrollCursor.after(page.page().getLast().hit(), page));
+      state.set("sort", afterLast(page));
     }
     return left > 0;
+  }
+
+  /** The last hit's sort values, as {@code search_after} takes them. */
+  private static ArrayNode afterLast(SearchResult page) {
+    Hit last = page.page().getLast().hit();
+    List<SortField> fields = page.request().sortFields();
+    ArrayNode values = Json.object().arrayNode();
+    for (int i = 0; i < fields.size(); i++) {
+      values.add(fields.get(i).writer().apply(last.sort().get(i)));
+    }
+    return values;
   }
 }

@@ -72,13 +72,7 @@ public record PointsInTime(Searcher searcher) {
     }
     long keepMillis = Scrolls.keepAlive(params, KEEP_ALIVE).toMillis();
     refuseSomeServers(params);
-    // This comes first, since a router that has just started has no map, and so no level.
     List<OpenIndex> selected = searcher.indexes().selectLatest(IndexExpression.of(params));
-    if (searcher.coordination().map().featureLevel() < PinnedView.LEVEL) {
-      throw ApiException.badRequest(
-          "a point in time needs feature level %d. Finish the upgrade of every node first"
-              .formatted(PinnedView.LEVEL));
-    }
     if (selected.size() != 1) {
       throw ApiException.badRequest(
           "a point in time is of exactly one index, and not of " + OpenIndex.names(selected));
@@ -221,9 +215,7 @@ public record PointsInTime(Searcher searcher) {
 
   /** Only clients hold ids, so the reply lists none. */
   private RestResponse deleteAll() {
-    if (searcher.coordination().map().featureLevel() >= PinnedView.LEVEL) {
-      views().close(null, true);
-    }
+    views().close(null, true);
     ObjectNode reply = Json.object();
     reply.putArray("pits");
     return RestResponse.ok(reply);

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param filter that of the alias that the first page came through
  * @param shownSorts how many of its sort fields the client asked for
  * @param total that of the first page, or 0 for a point in time
- * @param after the {@linkplain ScrollCursor#place cursor}, and its view if it has one
+ * @param after the {@linkplain PinnedCursor#place cursor}, with its view
  */
 record ScrollId(
     String index,

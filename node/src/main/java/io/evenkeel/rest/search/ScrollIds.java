@@ -9,12 +9,8 @@ import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.HexFormat;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +22,6 @@ record ScrollIds(KeptNotes notes) {
   private static final int LONGEST = 15 << 10;
 
   private static final int MOST_BYTES_OF_A_START = 6 << 10;
-  private static final int TOLD_AT_ONCE = 64;
   private static final Codec<Checkpoint> STARTS = Codec.of(Checkpoint.class);
 
   /** If no keeper takes a large search, the id has it all, and still works in a body. */
@@ -56,35 +51,13 @@ record ScrollIds(KeptNotes notes) {
   }
 
   /** Leaves a part of a scroll with the keepers. Returns its key, or null if none took it. */
-  @Nullable String keep(byte[] part) {
+  private @Nullable String keep(byte[] part) {
     String key = digest(part);
     return notes.remember(key, part).join() == KeptNotes.Outcome.KEPT ? key : null;
   }
 
-  /**
-   * Tells the keepers again of a chain of parts that a later page needs, since they forget when
-   * they restart. It stops at one that is not to be had, which fails only the page that reads it.
-   *
-   * @param next gives the key that a part names, or null for the last
-   */
-  void remind(@Nullable String first, Function<byte[], @Nullable String> next) {
-    var underWay = new ArrayDeque<CompletableFuture<?>>();
-    for (String key = first; key != null; ) {
-      byte[] part = notes.find(key).exceptionally(_ -> Optional.empty()).join().orElse(null);
-      if (part == null) {
-        break;
-      }
-      if (underWay.size() == TOLD_AT_ONCE) {
-        underWay.remove().join();
-      }
-      underWay.add(notes.remember(key, part));
-      key = next.apply(part);
-    }
-    underWay.forEach(CompletableFuture::join);
-  }
-
   /** Reads a part, and reminds the keepers of it. Throws a 404 if it is lost. */
-  byte[] kept(String key) {
+  private byte[] kept(String key) {
     byte[] part =
         notes
             .find(key)

@@ -12,7 +12,6 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
-import io.evenkeel.map.Checkpoint;
 import io.evenkeel.pinned.Views;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
@@ -126,7 +125,9 @@ public record Scrolls(Searcher searcher) {
             sort.size(),
             0,
             null);
-    ScrollCursor cursor = open(request, matches, id, keepAlive);
+    var cursor =
+        new PinnedCursor(
+            matches, id.statistics(), ids(), Json.object(), keepAlive, request.permit());
     SearchResult page = cursor.first();
     return answer(request, id.next(page.merged().total(), cursor.place()), page);
   }
@@ -139,29 +140,6 @@ public record Scrolls(Searcher searcher) {
               .formatted(params.get(name, "")));
     }
     return asked;
-  }
-
-  private ScrollCursor open(
-      RestRequest request, MatchPages matches, ScrollId id, Duration keepAlive) {
-    int level = searcher.coordination().map().featureLevel();
-    if (level >= PinnedView.LEVEL) {
-      return new PinnedCursor(
-          matches, id.statistics(), ids(), Json.object(), keepAlive, request.permit());
-    }
-    Checkpoint start =
-        level >= Checkpoint.LEVEL
-            ? searcher.service().checkpoint(matches.index().info()).join()
-            : null;
-    return new UnpinnedCursor(matches, id.statistics(), ids(), UnpinnedCursor.origin(ids(), start));
-  }
-
-  /** A scroll goes on as it began, whatever the feature level has risen to. */
-  private ScrollCursor resume(
-      RestRequest request, MatchPages matches, ScrollId id, @Nullable Duration keepAlive) {
-    ObjectNode place = placeOf(id);
-    return PinnedCursor.viewOf(place).isPresent()
-        ? new PinnedCursor(matches, id.statistics(), ids(), place, keepAlive, request.permit())
-        : new UnpinnedCursor(matches, id.statistics(), ids(), place);
   }
 
   private Views views() {
@@ -257,7 +235,12 @@ public record Scrolls(Searcher searcher) {
             id.aliases(),
             id.expansions());
     SearchEndpoints.reserved(request, matches.check());
-    ScrollCursor cursor = resume(request, matches, id, keepAlive);
+    ObjectNode place = placeOf(id);
+    if (PinnedCursor.viewOf(place).isEmpty()) {
+      throw CursorWeights.lost("this scroll began under a release that pinned no view for it");
+    }
+    var cursor =
+        new PinnedCursor(matches, id.statistics(), ids(), place, keepAlive, request.permit());
     SearchResult page = cursor.next();
     OpenIndex index = requireSameOrder(id, matches.check());
     if (index.info().mappingVersion() != id.mappingVersion()
@@ -348,10 +331,7 @@ public record Scrolls(Searcher searcher) {
     List<Long> open = ids.stream().flatMapToLong(Scrolls::viewIn).distinct().boxed().toList();
     // Views have no owners, so a scoped user frees only those that it names.
     boolean all = ids.contains("_all") && request.caller().scope() == null;
-    boolean any =
-        (all || !open.isEmpty())
-            && searcher.coordination().map().featureLevel() >= PinnedView.LEVEL;
-    int freed = any ? views().close(all ? null : open, false) : 0;
+    int freed = all || !open.isEmpty() ? views().close(all ? null : open, false) : 0;
     return RestResponse.ok(Json.object().put("succeeded", true).put("num_freed", freed));
   }
 

@@ -252,7 +252,6 @@ public record Searcher(
                 List.of(),
                 List.of(),
                 Circumstances.Purpose.SEARCH,
-                coordination.map().featureLevel(),
                 false,
                 null,
                 Map.of()));

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.evenkeel.index.SmallIndex;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.query.SearchParser;
-import io.evenkeel.query.parse.Circumstances;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
@@ -145,27 +144,6 @@ class SearchScriptTest {
     assertThatThrownBy(() -> valueOf(source, ONE))
         .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.status()).isEqualTo(400))
         .hasMessageContaining(named);
-  }
-
-  @Test
-  void scriptsWaitForTheirFeatureLevel() {
-    Circumstances none = Circumstances.NONE;
-    var old =
-        new Circumstances(
-            null,
-            none.pipelines(),
-            List.of(),
-            List.of(),
-            none.purpose(),
-            16,
-            false,
-            null,
-            Map.of());
-    var parser = new SearchParser("jobs", SCHEMA, new NoStatistics(), 0).under(old);
-
-    assertThatThrownBy(
-            () -> parser.search(json("{'query':{'script':{'script':'true'}}}"), Map.of()))
-        .hasMessageContaining("feature level 17");
   }
 
   @ParameterizedTest

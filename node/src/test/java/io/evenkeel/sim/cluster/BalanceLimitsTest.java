@@ -7,8 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.runtime.FeatureLevel;
-import io.evenkeel.runtime.Wrapper;
 import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
@@ -48,23 +46,7 @@ class BalanceLimitsTest {
   }
 
   @Test
-  @KnownBug(value = "unlevel-at-a-return", failsAt = "the busiest server's ratio")
-  void soIsOneThatCameWhileAServerWasAwayThoughItReturnsDuringAnUpgrade() {
-    prepare(
-        () -> {
-          run.operator.order(run.cluster.map().raising(FeatureLevel.OLDEST), _ -> {});
-          assertThat(ratioAtAReturn())
-              .as("the busiest server's ratio")
-              .isLessThanOrEqualTo(PROMISE);
-        });
-    run.world.filter(
-        (_, _, message) ->
-            message instanceof Wrapper ask && ask.content() instanceof FeatureLevel.AskSupported);
-    run.run();
-  }
-
-  @Test
-  void itIsAfterTheUpgrade() {
+  void aWordThatCameWhileAServerWasAwayIsLevelAtItsReturn() {
     play(() -> assertThat(ratioAtAReturn()).isLessThanOrEqualTo(PROMISE));
   }
 

@@ -24,13 +24,20 @@ class FaultSimulationTest {
   }
 
   @Test
-  void soItDoesAtTheNewestFeatureLevel() {
-    Seeds seeds = Seeds.run(Run::withLevelsRising, SEEDS, SEEDS);
+  void soItDoesForSearchesThatChaseTheWrites() {
+    Seeds seeds = Seeds.run(Run::withChasingSearches, SEEDS, SEEDS);
 
     assertSoundAndBusy(seeds);
     for (String work : List.of(ChasingSearches.HITS, Tally.GAVE_WAY, Tally.GAVE_WAY_AHEAD)) {
       assertThat(seeds.tally.of(work)).as(work).isGreaterThan(SEEDS);
     }
+  }
+
+  @Test
+  void soItDoesAtTheOldestFeatureLevel() {
+    Seeds.Kind chased = Run::withChasingSearches;
+
+    assertSoundAndBusy(Seeds.run(chased.atOldestLevel(), SEEDS, SEEDS));
   }
 
   private static void assertSoundAndBusy(Seeds seeds) {

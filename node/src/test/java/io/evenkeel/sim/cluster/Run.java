@@ -31,9 +31,8 @@ final class Run extends SeededRun {
   }
 
   /** It also has searches chase the writes, and indexes that are often a moment late. */
-  static Run withLevelsRising(long seed, Consumer<String> trace) {
+  static Run withChasingSearches(long seed, Consumer<String> trace) {
     var run = new Run(seed, trace, true);
-    run.carryLevels();
     run.chased = true;
     return run;
   }

@@ -32,7 +32,7 @@ abstract class SeededRun {
 
   boolean loading = true;
   private boolean faulting = true;
-  private boolean carriesLevels;
+  private int level = FeatureLevel.NEWEST;
 
   SeededRun(long seed, Consumer<String> trace, Function<SimWorld, WholeNodes> whole) {
     this(seed, trace, whole, shape -> shape);
@@ -52,6 +52,7 @@ abstract class SeededRun {
     WholeNodes nodes = whole.apply(world);
     cluster = new SimCluster(world, alter.apply(randomShape(nodes != null)), TUNING, nodes);
     operator = new Operator(cluster);
+    countGivingWay();
   }
 
   /** Starts the load, brings on the faults, and checks the outcome. */
@@ -60,10 +61,14 @@ abstract class SeededRun {
   /** The fault that deletes an index and creates it again, in the runs that have it. */
   void recreateIndex() {}
 
-  /** Without this, servers go on speaking the oldest feature level. */
-  final SeededRun carryLevels() {
-    carriesLevels = true;
-    world.carryLevels();
+  /** Without this, the nodes rise to the newest feature level. */
+  final SeededRun atOldestLevel() {
+    level = FeatureLevel.OLDEST;
+    world.holdOldestLevel();
+    return this;
+  }
+
+  private void countGivingWay() {
     world.filter(
         (_, _, message) -> {
           if (message instanceof Wrapper reply && reply.content() instanceof GaveWay way) {
@@ -71,15 +76,14 @@ abstract class SeededRun {
           }
           return false;
         });
-    return this;
   }
 
   private void checkLevels() {
     for (ServerProcess server : cluster.servers) {
       ServerInfo entry = server.run() == null ? null : server.entryIn(cluster.map());
       Violation.unless(
-          entry == null || !entry.live() || server.node.level().current() == FeatureLevel.NEWEST,
-          () -> server + " has not reached the newest feature level");
+          entry == null || !entry.live() || server.node.level().current() == level,
+          () -> server + " is not at feature level " + level);
     }
   }
 
@@ -89,9 +93,7 @@ abstract class SeededRun {
     try (var _ = cluster.whole) {
       play();
     }
-    if (carriesLevels) {
-      checkLevels();
-    }
+    checkLevels();
     tally.add("simulated seconds", world.nowNanos() / 1_000_000_000);
     tally.add(Splits.SPLIT, cluster.map().groups().size() - cluster.shape.groups());
     tally.add("events", world.events());

@@ -11,7 +11,8 @@ import java.util.stream.LongStream;
  * it replays with its faults and the nodes' logs on the simulated clock. With {@code
  * -Dsim.whole=api}, {@code recoveries}, {@code restarts} or {@code scrolls}, the nodes are whole.
  * With {@code -Dsim.late=true} instead, a further client sends late writes. With {@code
- * -Dsim.levels=true}, nodes rise to the newest feature level.
+ * -Dsim.chased=true}, searches also chase the writes. With {@code -Dsim.oldest=true}, nodes stay at
+ * the oldest feature level.
  */
 public final class Seeds {
   private static final Map<String, Kind> WHOLE =
@@ -36,8 +37,8 @@ public final class Seeds {
   interface Kind {
     SeededRun of(long seed, Consumer<String> trace);
 
-    default Kind withLevelsRising() {
-      return (seed, trace) -> of(seed, trace).carryLevels();
+    default Kind atOldestLevel() {
+      return (seed, trace) -> of(seed, trace).atOldestLevel();
     }
   }
 
@@ -77,12 +78,13 @@ public final class Seeds {
     String name = System.getProperty("sim.whole");
     boolean whole = name != null;
     Kind plain = Boolean.getBoolean("sim.late") ? Run::withLateWrites : Run::new;
+    plain = Boolean.getBoolean("sim.chased") ? Run::withChasingSearches : plain;
     Kind kind = whole ? WHOLE.get(name) : plain;
     if (kind == null) {
       throw new IllegalArgumentException("sim.whole must be one of " + WHOLE.keySet());
     }
-    if (Boolean.getBoolean("sim.levels")) {
-      kind = whole ? kind.withLevelsRising() : Run::withLevelsRising;
+    if (Boolean.getBoolean("sim.oldest")) {
+      kind = kind.atOldestLevel();
     }
     if (args.length == 1) {
       replay(kind, Long.parseLong(args[0]));

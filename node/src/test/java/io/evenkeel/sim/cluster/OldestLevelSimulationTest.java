@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 /**
- * Whole nodes that rise to the newest feature level. Replay a failing seed with {@link Seeds},
- * {@code -Dsim.whole} and {@code -Dsim.levels=true}.
+ * Whole nodes that stay at the oldest feature level. Replay a failing seed with {@link Seeds},
+ * {@code -Dsim.whole} and {@code -Dsim.oldest=true}.
  */
-class NewestLevelSimulationTest {
+class OldestLevelSimulationTest {
   private static final int FIRST = 100;
 
   @Test
@@ -28,7 +28,7 @@ class NewestLevelSimulationTest {
 
   private static void check(Seeds.Kind kind, int usualCount, String work) {
     int count = Integer.getInteger("sim.seeds", usualCount);
-    Seeds seeds = Seeds.runWhole(kind.withLevelsRising(), FIRST, count);
+    Seeds seeds = Seeds.runWhole(kind.atOldestLevel(), FIRST, count);
 
     assertThat(seeds.failures).isEmpty();
     assertThat(seeds.tally.of(work)).as(work).isGreaterThan(count);
