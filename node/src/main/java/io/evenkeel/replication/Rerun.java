@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.script.ScriptText;
 import io.evenkeel.query.script.UpdateScript;
-import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
@@ -125,7 +124,7 @@ public record Rerun(
       var context =
           new UpdateScript.Context(rerun.index, op.id(), stored.version(), rerun.nowMillis);
       ObjectNode old = parse(before);
-      UpdateScript.Edit edit = script.run(old.deepCopy(), context, 2 * MOST_LISTING_BYTES);
+      UpdateScript.Edit edit = script.run(old.deepCopy(), context, mostWork(op));
       Fields declared = op.fields();
       if (!edit.op().equals("index")
           || declared == null
@@ -136,9 +135,14 @@ public record Rerun(
       }
       byte[] after = StrictJson.bytes(edit.source());
       return rerun.fits(parse(after), parse(checked), old, "") ? op.rebased(stored, after) : op;
-    } catch (ApiException _) {
+    } catch (RuntimeException _) {
       return op; // After the conflict, its router meets the same error, and reports it.
     }
+  }
+
+  /** A script that needs more than its write has been counted for goes back to its router. */
+  private static int mostWork(WriteOp op) {
+    return (int) Math.min(2 * MOST_LISTING_BYTES, 4 * cost(op));
   }
 
   private static ObjectNode parse(byte[] source) {

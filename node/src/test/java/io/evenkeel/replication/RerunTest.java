@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,26 @@ class RerunTest {
     assertThat(Rerun.on(stored(70), write(false)).source()).isEqualTo(source(75));
   }
 
+  @Test
+  void aScriptThatFailsOnlyOnTheLeaderGoesBackToItsRouter() {
+    WriteOp sent = write(false, "ctx._source.bid = Instant.parse('" + Instant.MAX + "')");
+
+    assertThat(Rerun.on(stored(7), sent)).isSameAs(sent);
+  }
+
+  @Test
+  void soDoesOneThatWouldWorkFarMoreThanItsWriteCountsFor() {
+    String doubling = "def s = 'aaaaaaaa';" + "s += s;".repeat(12);
+    WriteOp sent = write(false, doubling + "ctx._source.bid++");
+
+    assertThat(Rerun.on(stored(7), sent)).isSameAs(sent);
+  }
+
   private static WriteOp write(boolean scoped) {
+    return write(scoped, SCRIPT);
+  }
+
+  private static WriteOp write(boolean scoped, String script) {
     var read = new Condition.IfSeqNo(1, 1);
     return new WriteOp(
         WriteOp.Kind.INDEX,
@@ -47,7 +67,7 @@ class RerunTest {
         true,
         new WriteOp.Arrival(0, false).setting(Fields.touched(Set.of("bid", "secret"), 0)),
         scoped ? read : null,
-        new Rerun(SCRIPT, "{}", "jobs", 0, Map.of("bid", 1_000.0)));
+        new Rerun(script, "{}", "jobs", 0, Map.of("bid", 1_000.0)));
   }
 
   private static Listing stored(int bid) {

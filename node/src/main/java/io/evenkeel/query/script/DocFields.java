@@ -133,7 +133,7 @@ final class DocFields {
           int count = frame.doc.count(place);
           frame.spend(count);
           for (int i = 0; i < count; i++) {
-            if (any.at(i, frame).equals(value)) {
+            if (Values.same(any.at(i, frame), value, frame)) {
               return true;
             }
           }

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one run of a script reads and writes. One thread at a time. */
 class Frame {
+  private static final int BITS_A_DIGIT = 3;
+  private static final int REAL_OR_TIME_CHARS = 24;
+
   /** The variables, each in the array for its type. */
   final long[] wholes;
 
@@ -46,9 +49,17 @@ class Frame {
     }
   }
 
-  final String made(String text) {
+  final String walked(String text) {
     spend(text.length());
     return text;
+  }
+
+  /** The value as it comes out of a list or a map. A long decimal is slow to round. */
+  final @Nullable Object read(@Nullable JsonNode json) {
+    if (json != null && json.isBigDecimal()) {
+      spend(characters(json));
+    }
+    return Values.of(json);
   }
 
   /** The value as it goes into a list or a map. */
@@ -65,7 +76,7 @@ class Frame {
 
   @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
   private void visit(JsonNode value, @Nullable JsonNode outside, int depth) {
-    spend(value.isTextual() ? 1 + value.textValue().length() : 1);
+    spend(1 + characters(value));
     if (!value.isContainerNode()) {
       return;
     } else if (value == outside) {
@@ -76,5 +87,20 @@ class Frame {
     touch(value, null);
     value.fieldNames().forEachRemaining(key -> spend(key.length()));
     value.forEach(each -> visit(each, outside, depth + 1));
+  }
+
+  /** About as many as it is written with, apart from the values within it. */
+  private static int characters(JsonNode value) {
+    if (value.isTextual()) {
+      return value.textValue().length();
+    } else if (value.isBigDecimal()) {
+      return value.decimalValue().precision();
+    } else if (value.isBigInteger()) {
+      return value.bigIntegerValue().bitLength() / BITS_A_DIGIT;
+    } else if (value.isIntegralNumber()) {
+      long whole = value.longValue();
+      return (Long.SIZE - Long.numberOfLeadingZeros(whole < 0 ? ~whole : whole)) / BITS_A_DIGIT;
+    }
+    return value.isNumber() || value.isPojo() ? REAL_OR_TIME_CHARS : 0;
   }
 }

@@ -226,7 +226,7 @@ final class Functions {
         type,
         frame -> {
           try {
-            return parse.apply(frame.made(Values.string(text.value(frame))));
+            return parse.apply(frame.walked(Values.string(text.value(frame))));
           } catch (NumberFormatException | DateTimeException _) {
             throw new ScriptException("[" + name + "] cannot read its text");
           }

@@ -11,7 +11,6 @@ import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -32,6 +31,9 @@ final class Methods {
 
   private static final List<String> CHANGING =
       List.of("add", "addAll", "put", "putAll", "putIfAbsent", "remove", "clear");
+
+  /** So many characters are compared, or elements moved, in the time that one is made. */
+  private static final int AT_ONCE = 16;
 
   /** By name and number of arguments. */
   private static final Map<String, List<Method<?>>> ALL = new HashMap<>();
@@ -56,28 +58,31 @@ final class Methods {
   private static void addStrings() {
     getter(String.class, "length", String::length);
     getter(String.class, "isEmpty", String::isEmpty);
-    add(String.class, "trim/0", (on, _, frame) -> frame.made(on.trim()));
-    add(String.class, "toLowerCase/0", (on, _, frame) -> frame.made(on.toLowerCase(Locale.ROOT)));
-    add(String.class, "toUpperCase/0", (on, _, frame) -> frame.made(on.toUpperCase(Locale.ROOT)));
+    add(String.class, "trim/0", (on, _, frame) -> frame.walked(on).trim());
+    add(String.class, "toLowerCase/0", (on, _, frame) -> LetterCase.lower(on, frame));
+    add(String.class, "toUpperCase/0", (on, _, frame) -> LetterCase.upper(on, frame));
     ofStrings("startsWith", String::startsWith);
     ofStrings("endsWith", String::endsWith);
-    ofStrings("equalsIgnoreCase", String::equalsIgnoreCase);
+    add(
+        String.class,
+        "equalsIgnoreCase/1",
+        (on, a, frame) -> a[0] != null && on.equalsIgnoreCase(compared(on, a[0], frame)));
     ofStrings("compareTo", String::compareTo);
     add(String.class, "contains/1", (on, a, frame) -> find(on, Values.string(a[0]), frame) >= 0);
     add(String.class, "indexOf/1", (on, a, frame) -> find(on, Values.string(a[0]), frame));
     add(
         String.class,
         "substring/1",
-        (on, a, frame) -> frame.made(on.substring(Values.index(a[0]))));
+        (on, a, frame) -> frame.walked(on.substring(Values.index(a[0]))));
     add(
         String.class,
         "substring/2",
-        (on, a, frame) -> frame.made(on.substring(Values.index(a[0]), Values.index(a[1]))));
+        (on, a, frame) -> frame.walked(on.substring(Values.index(a[0]), Values.index(a[1]))));
   }
 
   /** At worst, it compares the whole of what is sought at each place. */
   private static int find(String text, String sought, Frame frame) {
-    frame.spend((long) text.length() * (1 + sought.length() / 64));
+    frame.spend((long) text.length() * (1 + sought.length() / AT_ONCE));
     return text.indexOf(sought);
   }
 
@@ -109,7 +114,10 @@ final class Methods {
     getter(ArrayNode.class, "size", ArrayNode::size);
     getter(ArrayNode.class, "getLength", ArrayNode::size);
     getter(ArrayNode.class, "isEmpty", ArrayNode::isEmpty);
-    add(ArrayNode.class, "get/1", (on, a, _) -> Values.of(on.get(place(on, Values.index(a[0])))));
+    add(
+        ArrayNode.class,
+        "get/1",
+        (on, a, frame) -> frame.read(on.get(place(on, Values.index(a[0])))));
     add(ArrayNode.class, "indexOf/1", (on, a, frame) -> indexOf(on, a[0], frame));
     add(ArrayNode.class, "contains/1", (on, a, frame) -> indexOf(on, a[0], frame) >= 0);
     add(ArrayNode.class, "add/1", (on, a, frame) -> !on.add(frame.stored(a[0], on)).isEmpty());
@@ -125,7 +133,10 @@ final class Methods {
     add(
         ArrayNode.class,
         "remove/1",
-        (on, a, _) -> Values.of(on.remove(place(on, Values.index(a[0])))));
+        (on, a, frame) -> {
+          frame.spend(on.size() / AT_ONCE);
+          return frame.read(on.remove(place(on, Values.index(a[0]))));
+        });
     add(
         ArrayNode.class,
         "clear/0",
@@ -138,22 +149,22 @@ final class Methods {
   private static void addMaps() {
     add(ObjectNode.class, "size/0", (on, _, frame) -> whole(on, frame).size());
     add(ObjectNode.class, "isEmpty/0", (on, _, frame) -> whole(on, frame).isEmpty());
-    add(ObjectNode.class, "get/1", (on, a, frame) -> Values.of(entry(on, a[0], frame)));
+    add(ObjectNode.class, "get/1", (on, a, frame) -> frame.read(entry(on, a[0], frame)));
     add(ObjectNode.class, "containsKey/1", (on, a, frame) -> entry(on, a[0], frame) != null);
     add(
         ObjectNode.class,
         "getOrDefault/2",
         (on, a, frame) -> {
           JsonNode found = entry(on, a[0], frame);
-          return found == null ? a[1] : Values.of(found);
+          return found == null ? a[1] : frame.read(found);
         });
-    add(ObjectNode.class, "put/2", (on, a, frame) -> Values.of(put(on, a[0], a[1], frame)));
+    add(ObjectNode.class, "put/2", (on, a, frame) -> frame.read(put(on, a[0], a[1], frame)));
     add(
         ObjectNode.class,
         "putIfAbsent/2",
         (on, a, frame) -> {
-          Object found = Values.of(entry(on, a[0], frame));
-          return found != null ? found : Values.of(put(on, a[0], a[1], frame));
+          Object found = frame.read(entry(on, a[0], frame));
+          return found != null ? found : frame.read(put(on, a[0], a[1], frame));
         });
     add(
         ObjectNode.class,
@@ -167,7 +178,7 @@ final class Methods {
         ObjectNode.class,
         "remove/1",
         (on, a, frame) ->
-            entry(on, a[0], frame) == null ? null : Values.of(on.remove(Values.string(a[0]))));
+            entry(on, a[0], frame) == null ? null : frame.read(on.remove(Values.string(a[0]))));
   }
 
   private static <T> void add(Class<T> type, String signature, Body<T> body) {
@@ -179,14 +190,13 @@ final class Methods {
   }
 
   private static void ofStrings(String name, BiFunction<String, String, Object> body) {
-    add(
-        String.class,
-        name + "/1",
-        (on, a, frame) -> {
-          String other = Values.string(a[0]);
-          frame.spend(Math.min(on.length(), other.length()));
-          return body.apply(on, other);
-        });
+    add(String.class, name + "/1", (on, a, frame) -> body.apply(on, compared(on, a[0], frame)));
+  }
+
+  private static String compared(String text, @Nullable Object with, Frame frame) {
+    String other = Values.string(with);
+    frame.spend(Math.min(text.length(), other.length()));
+    return other;
   }
 
   static boolean changesItsValue(String name) {
@@ -212,14 +222,15 @@ final class Methods {
         });
   }
 
-  /** A map's entry, or else what the getter of that name gives. */
+  /** What the getter of that name gives, or else a map's entry. A map has one getter. */
   static Code property(Code of, String name, boolean nullSafe) {
     List<Method<?>> getters = ALL.getOrDefault(getterOf(name) + "/0", List.of());
+    boolean isEntry = !name.equals("empty");
     return Code.of(
         frame -> {
           Object value = of.value(frame);
-          if (value instanceof ObjectNode map) {
-            return Values.of(entry(map, name, frame));
+          if (isEntry && value instanceof ObjectNode map) {
+            return frame.read(entry(map, name, frame));
           }
           return value == null && nullSafe
               ? null
@@ -253,7 +264,7 @@ final class Methods {
 
   /** {@code of[key]}. */
   static @Nullable Object element(@Nullable Object of, @Nullable Object key, Frame frame) {
-    return Values.of(
+    return frame.read(
         of instanceof ArrayNode list
             ? list.get(placeFromEitherEnd(list, key))
             : entry(Values.as(ObjectNode.class, of, "a list or a map"), key, frame));
@@ -273,13 +284,13 @@ final class Methods {
     if (!(key instanceof String name)) {
       return null;
     }
-    frame.touch(map, name);
+    frame.touch(map, frame.walked(name));
     return map.get(name);
   }
 
   private static @Nullable JsonNode put(
       ObjectNode map, @Nullable Object key, @Nullable Object value, Frame frame) {
-    frame.touch(map, Values.string(key));
+    frame.touch(map, frame.walked(Values.string(key)));
     return map.replace(Values.string(key), frame.stored(value, map));
   }
 
@@ -291,7 +302,7 @@ final class Methods {
   private static int indexOf(ArrayNode list, @Nullable Object value, Frame frame) {
     frame.spend(list.size());
     for (int i = 0; i < list.size(); i++) {
-      if (Values.same(Values.of(list.get(i)), value, frame)) {
+      if (Values.same(frame.read(list.get(i)), value, frame)) {
         return i;
       }
     }

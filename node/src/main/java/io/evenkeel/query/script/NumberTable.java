@@ -35,7 +35,7 @@ final class NumberTable extends Code {
     var numbers = new HashMap<String, Number>();
     Type type = otherwise.type;
     for (Map.Entry<String, JsonNode> entry : entries.properties()) {
-      if (entry.getValue().isBigInteger() || !(Values.of(entry.getValue()) instanceof Number n)) {
+      if (!(Values.of(entry.getValue()) instanceof Number n)) {
         return null;
       }
       numbers.put(entry.getKey(), n);
@@ -46,7 +46,7 @@ final class NumberTable extends Code {
 
   @Override
   @Nullable Object value(Frame frame) {
-    Number found = key.value(frame) instanceof String name ? numbers.get(name) : null;
+    Number found = key.value(frame) instanceof String name ? numbers.get(frame.walked(name)) : null;
     Object fallback = otherwise.value(frame);
     return found == null ? fallback : found;
   }

@@ -15,11 +15,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Translator {
   private static final int MOST_TABLES = 8;
+
+  /** A leader may translate an update's script, and what is not folded is paid for by the run. */
+  private static final int MOST_FOLDED_IN_UPDATE = 2 << 10;
+
   private static final Code NULL = new Code.Constant(null, false);
 
   private final Type returned;
   private final @Nullable DocFields doc;
-  private final Frame forConstants = new Frame(0, DocValues.NONE, SearchScript.MOST_WORK);
+  private final Frame forConstants;
   private Map<String, Code> names = new HashMap<>();
   private Set<String> reassigned = Set.of();
   private int variables;
@@ -31,6 +35,8 @@ final class Translator {
   Translator(Type returned, @Nullable DocFields doc) {
     this.returned = returned;
     this.doc = doc;
+    forConstants =
+        new Frame(0, DocValues.NONE, doc == null ? MOST_FOLDED_IN_UPDATE : SearchScript.MOST_WORK);
   }
 
   void define(String name, Code code) {
@@ -56,7 +62,7 @@ final class Translator {
 
   Statement translate(Parser.Parsed script) {
     reassigned = script.reassigned();
-    return block(script.body(), true);
+    return ScriptException.guarding(() -> block(script.body(), true));
   }
 
   /** The last statement of a script is also what it returns. */

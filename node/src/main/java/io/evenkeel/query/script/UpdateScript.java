@@ -102,6 +102,10 @@ public final class UpdateScript {
 
   /** Runs it on a listing, which it may change, within so many characters and elements. */
   public Edit run(ObjectNode listing, Context context, int mostWork) {
+    return ScriptException.guarding(() -> edit(listing, context, mostWork));
+  }
+
+  private Edit edit(ObjectNode listing, Context context, int mostWork) {
     ObjectNode ctx =
         StrictJson.newObject()
             .put("op", context.isNew() ? "create" : "index")
@@ -123,6 +127,7 @@ public final class UpdateScript {
         Values.as(ObjectNode.class, Values.of(ctx.get(SOURCE)), "a map in [_source]");
     // Lists and maps that are held in many places can have grown since they were put there.
     new Frame(0, DocValues.NONE, mostWork).visit(after, null);
+    var _ = Values.written(after);
     boolean isKnown = frame.isListing(after) && !text.source().contains("_version");
     return new Edit(
         Objects.toString(ctx.path("op").textValue()), after, isKnown ? frame.touched : null);
