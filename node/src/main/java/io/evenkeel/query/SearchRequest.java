@@ -165,21 +165,6 @@ public record SearchRequest(
         basis);
   }
 
-  public SearchRequest withSource(SourceFilter other) {
-    return new SearchRequest(
-        plan,
-        from,
-        size,
-        other,
-        shown,
-        sortFields,
-        highlighter,
-        aggregations,
-        timeout,
-        extras,
-        basis);
-  }
-
   public SearchRequest withExtras(@Nullable Extras other) {
     return new SearchRequest(
         plan,

@@ -7,6 +7,7 @@ import io.evenkeel.query.script.UpdateScript;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.SourceWalker;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
 import java.util.Map;
@@ -46,7 +47,7 @@ public record Rerun(
       return null;
     }
     var wordless = new TreeMap<String, Double>();
-    findWordless(source, "", schema, wordless);
+    SourceWalker.walk(source, "", slot -> noteIfWordless(slot, schema, wordless));
     return new Rerun(text.source(), params, context.index(), context.nowMillis(), wordless);
   }
 
@@ -62,24 +63,21 @@ public record Rerun(
     return touched != null && wordless.keySet().containsAll(touched);
   }
 
-  private static void findWordless(
-      JsonNode object, String parent, Schema schema, Map<String, Double> found) {
-    object.forEachEntry(
-        (key, value) -> {
-          String path = Mapped.join(parent, key);
-          Mapped.Leaf field = schema.field(path);
-          if (field == null) {
-            findWordless(value, path, schema, found);
-          } else if (field.subFields().isEmpty()
-              && field.copyTo().isEmpty()
-              && found.size() < MOST_FIELDS) {
-            switch (field.type()) {
-              case FieldType.Numeric type -> found.put(path, greatest(type));
-              case FieldType.Date _ -> found.put(path, 0.0);
-              default -> {}
-            }
-          }
-        });
+  /** Returns whether fields may lie within the slot. */
+  private static boolean noteIfWordless(
+      SourceWalker.Slot slot, Schema schema, Map<String, Double> found) {
+    Mapped.Leaf field = schema.field(slot.path());
+    if (field != null
+        && field.subFields().isEmpty()
+        && field.copyTo().isEmpty()
+        && found.size() < MOST_FIELDS) {
+      switch (field.type()) {
+        case FieldType.Numeric type -> found.put(slot.path(), greatest(type));
+        case FieldType.Date _ -> found.put(slot.path(), 0.0);
+        default -> {}
+      }
+    }
+    return field == null && slot.value().isObject();
   }
 
   /** Every number of a smaller size fits the type. */
@@ -158,7 +156,10 @@ public record Rerun(
                   field -> {
                     String key = field.getKey();
                     return fits(
-                        field.getValue(), checked.path(key), old.path(key), Mapped.join(path, key));
+                        field.getValue(),
+                        checked.path(key),
+                        old.path(key),
+                        SourceWalker.path(path, key));
                   });
     }
     Double greatest = wordless.get(path);

@@ -1,51 +1,44 @@
 package io.evenkeel.schema;
 
-import io.evenkeel.schema.analysis.AnalysisVersion;
 import io.evenkeel.schema.analysis.TextLibraries;
 import io.evenkeel.wire.ByteReader;
-import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs analyses for other nodes. A node takes only those that were made under its own {@link
- * TextLibraries}, so its search index and word counts never have the terms of two.
+ * Packs analyses for other nodes. A node takes only those that were made as it would make them, so
+ * its search index and word counts never have two readings of a listing.
  *
- * @param libraries this node's stamp, which follows what it packs
+ * @param stamp names this node's {@link TextLibraries} and its way of reading a source
  */
-record AnalysisPacker(int libraries) {
-  static final AnalysisPacker OF_PROCESS = new AnalysisPacker(TextLibraries.STAMP);
+record AnalysisPacker(int stamp) {
+  /** Marks a reading in which dotted keys are gathered, as they are not in 0.3.0. */
+  private static final int GATHERS_KEYS = 1 << 31;
 
-  /** What an analysis without a stamp was made under. */
-  static final int UNSTAMPED = TextLibraries.stamp(25, 10, 6, 1);
+  static final AnalysisPacker OF_PROCESS = new AnalysisPacker(TextLibraries.STAMP | GATHERS_KEYS);
 
+  /**
+   * The stamp takes five bytes here. 0.3.0 writes four or none, and reads four, which are never its
+   * own stamp since each has its top bit set.
+   */
+  private record Stamped(AnalysedListing analysed, int stamp) {}
+
+  private static final Codec<Stamped> STAMPED = Codec.of(Stamped.class);
   private static final Codec<AnalysedListing> CODEC = Codec.of(AnalysedListing.class);
 
   /**
    * Gives no bytes if they would be several times the source's, as with n-grams. Each member then
-   * analyses the source, and no message or queue holds much more than clients have sent. Nor does
-   * it if they need a stamp, and a node that has only the first version might get them.
+   * analyses the source, and no message or queue holds much more than clients have sent.
    */
-  byte[] pack(AnalysedListing analysed, int sourceBytes, AnalysisVersion version) {
-    if (libraries != UNSTAMPED && version == AnalysisVersion.FIRST) {
-      return new byte[0];
-    }
-    byte[] packed = CODEC.encode(analysed);
-    if (packed.length > 3L * sourceBytes + 512) {
-      return new byte[0];
-    } else if (libraries == UNSTAMPED) {
-      return packed;
-    }
-    var stamped = new ByteWriter();
-    stamped.writeRaw(packed, 0, packed.length);
-    stamped.writeInt(libraries);
-    return stamped.toByteArray();
+  byte[] pack(AnalysedListing analysed, int sourceBytes) {
+    byte[] packed = STAMPED.encode(new Stamped(analysed, stamp));
+    return packed.length > 3L * sourceBytes + 512 ? new byte[0] : packed;
   }
 
-  /** Null if it was made under other libraries. */
+  /** Null if it was made otherwise. */
   @Nullable AnalysedListing unpack(byte[] packed) {
     var in = new ByteReader(packed);
     AnalysedListing analysed = CODEC.read(in);
-    return (in.remaining() > 0 ? in.readInt() : UNSTAMPED) == libraries ? analysed : null;
+    return in.remaining() > Integer.BYTES && in.readSignedInt() == stamp ? analysed : null;
   }
 }

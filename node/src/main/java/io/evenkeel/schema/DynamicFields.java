@@ -3,7 +3,7 @@ package io.evenkeel.schema;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.FieldNames;
+import io.evenkeel.schema.json.SourceWalker;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.DateFormat;
 import java.util.HashSet;
@@ -51,17 +51,10 @@ final class DynamicFields implements ListingReader.UnknownFields {
   private void infer(String parent, String name, JsonNode value) {
     if (value.isArray()) {
       value.forEach(element -> infer(parent, name, element));
-    } else if (!value.isNull()) {
+    } else if (!SourceWalker.isNothing(value)) {
       String path = Mapped.join(parent, name);
       MappingMerge.checkNotEmpty(name, path);
-      int dot = name.indexOf('.');
-      if (dot > 0 && !templates.all().isEmpty()) { // A template may match the object on the way.
-        infer(
-            parent,
-            name.substring(0, dot),
-            StrictJson.newObject().set(name.substring(dot + 1), value));
-        return;
-      } else if (templated.contains(path)) {
+      if (templated.contains(path)) {
         return;
       }
       ObjectNode usual = StrictJson.newObject();
@@ -79,9 +72,7 @@ final class DynamicFields implements ListingReader.UnknownFields {
         templated.add(path);
         return;
       }
-      value
-          .properties()
-          .forEach(entry -> infer(path, FieldNames.of(entry.getKey()), entry.getValue()));
+      SourceWalker.forEachChild(value, (inner, child) -> infer(path, inner, child));
     }
   }
 

@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.schema.analysis.Budget;
-import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.json.SourceWalker;
 import io.evenkeel.schema.value.GeoPoint;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -81,9 +80,7 @@ final class ListingReader {
       if (object.nesting() != null) {
         holder = nested(object.path(), object.nesting(), value);
       }
-      value
-          .properties()
-          .forEach(entry -> readChild(object, FieldNames.of(entry.getKey()), entry.getValue()));
+      SourceWalker.forEachChild(value, (name, child) -> readChild(object, name, child));
       holder = outer;
     } else if (strict) {
       throw error(
@@ -112,16 +109,14 @@ final class ListingReader {
   }
 
   private void readChild(Mapped.Branch parent, String name, JsonNode value) {
-    int dot = name.indexOf('.');
-    Mapped child = parent.children().get(dot < 0 ? name : name.substring(0, dot));
+    Mapped child = parent.children().get(name);
     if (child == null || child.since() > version) {
       unknown.found(parent, name, value);
       return;
     }
-    JsonNode own = dot < 0 ? value : StrictJson.newObject().set(name.substring(dot + 1), value);
     switch (child) {
-      case Mapped.Branch object -> read(object, own);
-      case Mapped.Leaf field -> readValues(field, own);
+      case Mapped.Branch object -> read(object, value);
+      case Mapped.Leaf field -> readValues(field, value);
     }
   }
 
@@ -132,9 +127,10 @@ final class ListingReader {
       value.forEach(element -> readValues(field, element));
       return;
     }
-    readValue(field, value);
+    JsonNode whole = value.isObject() ? SourceWalker.gathered(value) : value;
+    readValue(field, whole);
     for (int i = 0; i < field.copyTo().size() && copies && !spent; i++) {
-      readValue(requireNonNull(schema.field(field.copyTo().get(i))), value);
+      readValue(requireNonNull(schema.field(field.copyTo().get(i))), whole);
     }
   }
 

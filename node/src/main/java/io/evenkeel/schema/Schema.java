@@ -458,7 +458,7 @@ public final class Schema {
 
   /** An analysis as it travels to other nodes. It is empty if they should make their own. */
   public byte[] pack(AnalysedListing analysed, int sourceBytes) {
-    return AnalysisPacker.OF_PROCESS.pack(analysed, sourceBytes, analyzers.version());
+    return AnalysisPacker.OF_PROCESS.pack(analysed, sourceBytes);
   }
 
   /** What comes before a field's terms in placement words, or null if they are no such words. */

@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.schema.analysis.AnalysisVersion;
 import io.evenkeel.schema.analysis.TextLibraries;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.wire.ByteReader;
+import io.evenkeel.wire.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
@@ -135,16 +136,18 @@ class AnalysisVersionsTest {
     byte[] source = "{\"t\":\"nurse\"}".getBytes(UTF_8);
     AnalysedListing other = NEW.analyse("{\"t\":\"purse\"}".getBytes(UTF_8), 1);
     var later = new AnalysisPacker(TextLibraries.stamp(99, 10, 6, 1));
-    var unstamped = new AnalysisPacker(AnalysisPacker.UNSTAMPED);
-    byte[] ofLater = later.pack(other, source.length, AnalysisVersion.NEWEST);
+    byte[] ofLater = later.pack(other, source.length);
 
     assertThat(NEW.analyse(source, 1, ofLater).words(0).hashes())
         .containsExactly(NEW.keyOf("nurse"));
     assertThat(later.unpack(ofLater).words(0).hashes()).containsExactly(NEW.keyOf("purse"));
-    assertThat(later.unpack(unstamped.pack(other, source.length, AnalysisVersion.FIRST))).isNull();
-    assertThat(later.pack(other, source.length, AnalysisVersion.FIRST))
-        .as("what an earlier release might get")
-        .isEmpty();
+    assertThat(AnalysisPacker.OF_PROCESS.unpack(Codec.of(AnalysedListing.class).encode(other)))
+        .as("an earlier release's, with no stamp")
+        .isNull();
+    var ownAsEarlierReadsIt = new ByteReader(NEW.pack(other, source.length));
+    Codec.of(AnalysedListing.class).read(ownAsEarlierReadsIt);
+    assertThat(ownAsEarlierReadsIt.readInt()).isNotEqualTo(TextLibraries.STAMP);
+    assertThat(AnalysisPacker.OF_PROCESS.unpack(NEW.pack(other, source.length))).isNotNull();
   }
 
   private static Schema begin(Schema schema, String request, int featureLevel) {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** A segment in a file, held in memory until its last holder releases it. Thread-safe. */
 public sealed class Base extends Segment permits PagedOutBase {
   /** Changes whenever a file written before could be misread. Such a file is deleted. */
-  public static final int FORMAT = 16;
+  public static final int FORMAT = 18;
 
   private static final int SIGHTS_KEPT = 64;
 

@@ -3,19 +3,16 @@ package io.evenkeel.query.render;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.schema.Mapped;
+import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Excerpt;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Which parts of a listing's source are shown. No includes means everything. */
@@ -34,6 +31,20 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
     if (includes.size() + excludes.size() > MAX_PATTERNS) {
       throw ApiException.badRequest("[_source] is limited to " + MAX_PATTERNS + " patterns");
     }
+    includes = asPaths(includes);
+    excludes = asPaths(excludes);
+  }
+
+  /** A pattern may be spelled as its key is, with dots at its end. */
+  private static List<Glob> asPaths(List<Glob> globs) {
+    for (int i = 0; i < globs.size(); i++) {
+      if (globs.get(i).pattern().endsWith(".")) {
+        return globs.stream()
+            .map(glob -> new Glob(FieldNames.of(glob.pattern()), glob.isLiteral()))
+            .toList();
+      }
+    }
+    return globs;
   }
 
   /** Reads a body's {@code _source}: a boolean, names, or includes and excludes. */
@@ -74,11 +85,7 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
 
   /** This one, also leaving out what the mapping's {@code _source.excludes} does. */
   public SourceFilter under(Schema schema) {
-    return without(schema.unshown());
-  }
-
-  /** This one, also leaving out those fields. */
-  public SourceFilter without(List<Glob> more) {
+    List<Glob> more = schema.unshown();
     return more.isEmpty() || !enabled
         ? this
         : new SourceFilter(
@@ -93,93 +100,6 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
     } else if (includes.isEmpty() && excludes.isEmpty()) {
       return source;
     }
-    try {
-      var copy = new Copy(source);
-      copy.children("", includes.isEmpty());
-      return Arrays.copyOf(copy.out.bytes(), copy.out.length());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static boolean anyCovers(List<Glob> globs, String path) {
-    for (int i = 0; i < globs.size(); i++) {
-      if (globs.get(i).covers(path)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** One pass over a source. */
-  private final class Copy {
-    private final byte[] source;
-    private final JsonCursor cursor;
-    private final BytesRefBuilder out = new BytesRefBuilder();
-
-    Copy(byte[] source) {
-      this.source = source;
-      this.cursor = new JsonCursor(source);
-      out.grow(256);
-    }
-
-    /** Copies the object or array that starts here, and tells whether anything in it was kept. */
-    boolean children(String path, boolean included) throws IOException {
-      boolean object = cursor.peek() == '{';
-      copyToken(cursor.position());
-      boolean any = false;
-      while (cursor.peek() != (object ? '}' : ']')) {
-        int mark = out.length();
-        if (any) {
-          out.append((byte) ',');
-        }
-        if (object ? field(path, included) : element(path, included)) {
-          any = true;
-        } else {
-          out.setLength(mark);
-        }
-      }
-      copyToken(cursor.position());
-      return any;
-    }
-
-    private boolean field(String parent, boolean parentIncluded) throws IOException {
-      int start = cursor.position();
-      String path = Mapped.join(parent, cursor.string());
-      if (anyCovers(excludes, path)) {
-        cursor.skipValue();
-        return false;
-      }
-      return value(path, parentIncluded || anyCovers(includes, path), start);
-    }
-
-    /** As in OpenSearch, an array that an exclusion reaches into keeps nothing that is empty. */
-    private boolean element(String path, boolean included) throws IOException {
-      byte first = cursor.peek();
-      boolean container = first == '{' || first == '[';
-      return (container && excludes.stream().anyMatch(glob -> glob.reachesInto(path)))
-          ? children(path, included)
-          : value(path, included, cursor.position());
-    }
-
-    /** Copies the next value, with whatever lies between {@code start} and it. */
-    private boolean value(String path, boolean included, int start) throws IOException {
-      byte first = cursor.peek();
-      if (first == '{' || first == '[') {
-        out.append(source, start, cursor.position() - start);
-        return children(path, included) || included;
-      }
-      if (included) {
-        copyToken(start);
-      } else {
-        cursor.skipToken();
-      }
-      return included;
-    }
-
-    private void copyToken(int start) {
-      cursor.skipToken();
-      out.append(source, start, cursor.position() - start);
-    }
+    return SourceCopy.filtered(includes, excludes, source);
   }
 }

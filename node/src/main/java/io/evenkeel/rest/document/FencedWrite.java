@@ -2,7 +2,6 @@ package io.evenkeel.rest.document;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.replication.Condition;
@@ -13,15 +12,12 @@ import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.index.Fence;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,10 +76,11 @@ record FencedWrite(Fence fence, String id, @Nullable Listing stored) {
             () -> {
               Budget.current().holdTree((long) given.length + (before == null ? 0 : before.length));
               ObjectNode listing = Json.parseObject(given);
-              if (hasHidden(listing, "")) {
+              if (fence.hiding().isIn(listing)) {
                 throw refusal("with a hidden field");
               }
-              return before != null && keepHidden(Json.parseObject(before), listing, "", this::seen)
+              return before != null
+                      && fence.hiding().carry(Json.parseObject(before), listing, this::unplaced)
                   ? StrictJson.bytes(listing)
                   : given;
             });
@@ -111,50 +108,7 @@ record FencedWrite(Fence fence, String id, @Nullable Listing stored) {
     return fence.scope().refusal("may not write [" + id + "] " + how);
   }
 
-  private boolean isHidden(String path) {
-    return fence.hidden().stream().anyMatch(glob -> glob.covers(path));
-  }
-
-  private boolean hasHidden(JsonNode value, String path) {
-    return value.isArray()
-        ? value.valueStream().anyMatch(element -> hasHidden(element, path))
-        : value
-            .propertyStream()
-            .anyMatch(
-                field -> {
-                  String inner = Mapped.join(path, field.getKey());
-                  return isHidden(inner) || hasHidden(field.getValue(), inner);
-                });
-  }
-
-  private JsonNode seen() {
-    return Json.parseObject(requireNonNull(fence.withoutHidden(requireNonNull(stored)).source()));
-  }
-
-  /**
-   * Copies an object's hidden fields to its successor, and returns whether it had any. Nothing says
-   * which element of an array has become which, so one with hidden fields must stay as it was seen.
-   */
-  private boolean keepHidden(
-      JsonNode before, ObjectNode after, String path, Supplier<JsonNode> seen) {
-    boolean any = false;
-    for (Map.Entry<String, JsonNode> field : before.properties()) {
-      String key = field.getKey();
-      String inner = Mapped.join(path, key);
-      JsonNode value = field.getValue();
-      if (isHidden(inner)) {
-        after.set(key, value);
-      } else if (!hasHidden(value, inner)) {
-        continue;
-      } else if (value.isObject() && (after.path(key).isObject() || !after.hasNonNull(key))) {
-        keepHidden(value, after.withObjectProperty(key), inner, () -> seen.get().path(key));
-      } else if (value.isArray() && after.path(key).equals(seen.get().path(key))) {
-        after.set(key, value);
-      } else {
-        throw refusal("with another [" + inner + "], since that has hidden fields");
-      }
-      any = true;
-    }
-    return any;
+  private ApiException unplaced(String path) {
+    return refusal("with another [" + path + "], since that has hidden fields");
   }
 }

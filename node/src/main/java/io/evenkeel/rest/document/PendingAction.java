@@ -285,7 +285,7 @@ final class PendingAction {
     byte[] before = Objects.requireNonNull(listing.source());
     byte[] after;
     if (changes.script() == null) {
-      after = changes.applyTo(Json.parseObject(before));
+      after = changes.applyTo(Json.parseObject(before), index().schema());
     } else {
       ScriptedEdit made = edit(changes.script(), listing.version(), Json.parseObject(before));
       fields = changes.withUpsert(made.fields());

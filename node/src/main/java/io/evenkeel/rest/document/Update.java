@@ -11,8 +11,9 @@ import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.Fields.Upsert;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.SourceMerge;
 import io.evenkeel.schema.json.StrictJson;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -83,8 +84,10 @@ record Update(
   /**
    * The listing with the changes made, or null if they change nothing and that is to be noticed.
    */
-  byte @Nullable [] applyTo(ObjectNode listing) {
-    return merge(listing, changes) || !detectsNoop ? StrictJson.bytes(listing) : null;
+  byte @Nullable [] applyTo(ObjectNode listing, Schema schema) {
+    return SourceMerge.merge(listing, changes, schema) || !detectsNoop
+        ? StrictJson.bytes(listing)
+        : null;
   }
 
   /** Until a script has run, they are all. */
@@ -114,18 +117,5 @@ record Update(
 
   byte @Nullable [] upsertSource() {
     return upsert == null ? null : StrictJson.bytes(upsert);
-  }
-
-  private static boolean merge(ObjectNode target, ObjectNode changes) {
-    boolean changed = false;
-    for (Map.Entry<String, JsonNode> change : changes.properties()) {
-      if (target.get(change.getKey()) instanceof ObjectNode inner
-          && change.getValue() instanceof ObjectNode innerChanges) {
-        changed |= merge(inner, innerChanges);
-      } else {
-        changed |= !change.getValue().equals(target.replace(change.getKey(), change.getValue()));
-      }
-    }
-    return changed;
   }
 }

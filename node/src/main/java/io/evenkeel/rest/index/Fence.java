@@ -18,6 +18,7 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.query.render.Hiding;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.ApiException;
@@ -83,7 +84,7 @@ public final class Fence {
   private final OpenIndex whole;
   private final @Nullable JsonNode filter;
   private final boolean changesWithTime;
-  private final SourceFilter unhidden;
+  private final Hiding hiding;
   private final InstantSource clock;
   private volatile @Nullable Parsed parsed;
   private volatile boolean warned;
@@ -95,9 +96,7 @@ public final class Fence {
     this.filter = filter;
     this.clock = clock;
     changesWithTime = filter != null && filter.toString().contains("now");
-    unhidden =
-        SourceFilter.ALL.without(
-            whole.schema().hiddenBy(scope.hidden().stream().map(Glob::new).toList()));
+    hiding = new Hiding(whole.schema().hiddenBy(scope.hidden().stream().map(Glob::new).toList()));
   }
 
   public Scope scope() {
@@ -110,7 +109,11 @@ public final class Fence {
   }
 
   public List<Glob> hidden() {
-    return unhidden.excludes();
+    return hiding.patterns();
+  }
+
+  public Hiding hiding() {
+    return hiding;
   }
 
   /** The matches of a query that rests on no estimate and on no other search. Throws a 400. */
@@ -157,9 +160,7 @@ public final class Fence {
   }
 
   /** The search, with every plan in it kept to the user's listings. */
-  public SearchRequest around(SearchRequest asked) {
-    // Servers cut the sources, and would keep the objects around a hidden field that was asked for.
-    SearchRequest search = asked.withSource(asked.source().without(hidden()));
+  public SearchRequest around(SearchRequest search) {
     if (filter == null) {
       return search;
     }
@@ -212,15 +213,17 @@ public final class Fence {
     }
     var inner = new HashMap<>(result.inner().listings());
     inner.replaceAll((_, listing) -> withoutHidden(listing));
+    SourceFilter asked = result.request().source();
     return result
-        .withPage(
-            result.page().stream()
-                .map(
-                    each ->
-                        new SearchResult.Shown(
-                            each.hit(), withoutHidden(each.listing()), each.whole()))
-                .toList())
+        .withPage(Lists.map(result.page(), each -> shown(each, asked)))
         .withInner(new SearchResult.Inner(inner, result.inner().ofGroups()));
+  }
+
+  /** A source that a server has cut is cut again, or it would keep objects for hidden keys. */
+  private SearchResult.Shown shown(SearchResult.Shown hit, SourceFilter asked) {
+    Listing listing = withoutHidden(hit.listing());
+    return new SearchResult.Shown(
+        hit.hit(), hit.whole() ? listing : listing.cutTo(asked), hit.whole());
   }
 
   /** A read by id as the user sees it. A tombstone does not say whose it is. */
@@ -234,7 +237,7 @@ public final class Fence {
   }
 
   public Listing withoutHidden(Listing listing) {
-    return listing.deleted() || hidden().isEmpty() ? listing : listing.cutTo(unhidden);
+    return listing.deleted() || hidden().isEmpty() ? listing : listing.cutTo(hiding::apply);
   }
 
   /** Whether a whole listing is the user's. */
@@ -257,7 +260,7 @@ public final class Fence {
         && field.subFields().isEmpty()
         && field.copyTo().isEmpty()
         && !field.ignoreMalformed()
-        && hidden().stream().noneMatch(glob -> glob.covers(path))
+        && !hiding.covers(path)
         && !FieldsRead.by(List.of(filter())).test(path);
   }
 

@@ -23,6 +23,40 @@ class HiddenFieldsTest extends TwoEmployers {
   }
 
   @Test
+  void aKeyThatEndsInADotIsHiddenAsItsFieldIs() {
+    Caller partner = user(null, List.of("pay.secret"), "mixed");
+    play(
+        () -> {
+          refused(partner, "PUT /mixed/_doc/d {'pay.': {'secret': 9}}");
+          ok(Caller.LOCAL, "PUT /mixed/_doc/d?refresh=true {'pay.': {'secret': 9, 'shown': 1}}");
+          assertThat(ok(partner, "GET /mixed/_source/d")).isEqualTo(json("{'pay.': {'shown': 1}}"));
+          ok(partner, "POST /mixed/_update/d {'doc': {'pay': {'shown': 2}}}");
+          assertThat(ok(Caller.LOCAL, "GET /mixed/_source/d"))
+              .isEqualTo(json("{'pay.': {'secret': 9, 'shown': 2}}"));
+        });
+  }
+
+  @Test
+  void emptyElementsAreShownAndKept() {
+    String listing =
+        "{'employer': 'acme', 'bid': %d, 'hours': [[9], []], 'pay': [{}, {'shown': 1}]}";
+    play(
+        () -> {
+          ok(Caller.LOCAL, "PUT /mixed/_doc/e?refresh=true " + listing.formatted(1));
+          for (String fields : List.of("true", "employer,bid,hours,pay")) {
+            assertThat(
+                    ok(ACME, "GET /mixed/_search?q=_id:e&_source=" + fields)
+                        .at("/hits/hits/0/_source"))
+                .isEqualTo(json(listing.formatted(1)));
+          }
+          ok(ACME, "POST /mixed/_update/e {'doc': {'bid': 2}}");
+          ok(ACME, "POST /mixed/_update/e {'script': 'ctx._source.bid++'}");
+          assertThat(ok(Caller.LOCAL, "GET /mixed/_source/e"))
+              .isEqualTo(json(listing.formatted(3)));
+        });
+  }
+
+  @Test
   void aHiddenPartOfAValueHidesItsField() {
     Caller partner = user(null, List.of("band.lte", "*.lat", "hint.weight"), "parts");
     play(
