@@ -16,6 +16,8 @@
 **Updates.** The first plan took every dot in an update for a step. That would have had `{"indeed": 3}` delete `"indeed.com"` from an object that is not mapped. So only mapped paths are matched across spellings.
 A script sees the stored keys, since it names them itself.
 
+**Display.** Having `_source` include by path broke four of OpenSearch's recorded answers, where a pattern names a key as it is spelled. So inclusions keep to the spelling, and exclusions take both.
+
 **The upgrade.** A search index of 0.3.0 may have the old reading, so its format rises and it is rebuilt. An analysis that travels with a write carries a stamp that 0.3.0 does not take for its own, nor the reverse.
 Placement words are the same under both readings, since gathering moves no text to another field.
 

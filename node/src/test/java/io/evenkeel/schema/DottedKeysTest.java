@@ -76,11 +76,11 @@ class DottedKeysTest {
   }
 
   @Test
-  void aFilterFindsAKeyByItsPathOrAsItIsSpelled() {
-    byte[] source = bytes("{'Ref No.':1,'firm.':{'name':'a','size':2}}");
+  void anExclusionFindsAKeyByItsPathOrAsItIsSpelled() {
+    var filter = SourceFilter.fromParameters(Map.of("_source_excludes", "Ref No.,firm.size"));
 
-    assertThat(SourceFilter.fromParameters(Map.of("_source", "Ref No.,firm.name")).apply(source))
-        .isEqualTo(bytes("{'Ref No.':1,'firm.':{'name':'a'}}"));
+    assertThat(filter.apply(bytes("{'Ref No.':1,'firm.':{'name':'a','size':2}}")))
+        .isEqualTo(bytes("{'firm.':{'name':'a'}}"));
   }
 
   private static ObjectNode json(String json) {

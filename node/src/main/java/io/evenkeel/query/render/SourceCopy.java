@@ -1,5 +1,6 @@
 package io.evenkeel.query.render;
 
+import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.SourceWalker;
 import java.io.IOException;
@@ -15,21 +16,24 @@ import org.apache.lucene.util.BytesRefBuilder;
 final class SourceCopy {
   private final List<Glob> includes;
   private final List<Glob> excludes;
-  private final boolean prunes;
+  private final boolean forDisplay;
   private final byte[] source;
   private final JsonCursor cursor;
   private final BytesRefBuilder out = new BytesRefBuilder();
 
-  private SourceCopy(List<Glob> includes, List<Glob> excludes, boolean prunes, byte[] source) {
+  private SourceCopy(List<Glob> includes, List<Glob> excludes, boolean forDisplay, byte[] source) {
     this.includes = includes;
     this.excludes = excludes;
-    this.prunes = prunes;
+    this.forDisplay = forDisplay;
     this.source = source;
     this.cursor = new JsonCursor(source);
     out.grow(256);
   }
 
-  /** What a {@link SourceFilter} shows. */
+  /**
+   * What a {@link SourceFilter} shows. As in OpenSearch, its patterns name keys as they are
+   * spelled, with any dots at their ends. An exclusion also goes by the path.
+   */
   static byte[] filtered(List<Glob> includes, List<Glob> excludes, byte[] source) {
     return new SourceCopy(includes, excludes, true, source).run();
   }
@@ -41,7 +45,7 @@ final class SourceCopy {
 
   private byte[] run() {
     try {
-      children("", includes.isEmpty());
+      children("", "", includes.isEmpty());
       return Arrays.copyOf(out.bytes(), out.length());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -58,7 +62,7 @@ final class SourceCopy {
   }
 
   /** Copies the object or array that starts here, and tells whether anything in it was kept. */
-  private boolean children(String path, boolean included) throws IOException {
+  private boolean children(String path, String spelled, boolean included) throws IOException {
     boolean object = cursor.peek() == '{';
     copyToken(cursor.position());
     boolean any = false;
@@ -67,7 +71,7 @@ final class SourceCopy {
       if (any) {
         out.append((byte) ',');
       }
-      if (object ? field(path, included) : element(path, included)) {
+      if (object ? field(path, spelled, included) : element(path, spelled, included)) {
         any = true;
       } else {
         out.setLength(mark);
@@ -77,31 +81,39 @@ final class SourceCopy {
     return any;
   }
 
-  private boolean field(String parent, boolean parentIncluded) throws IOException {
+  @SuppressWarnings("ReferenceEquality") // The two are one string until a key ends in a dot.
+  private boolean field(String parent, String parentSpelled, boolean parentIncluded)
+      throws IOException {
     int start = cursor.position();
-    String path = SourceWalker.path(parent, cursor.string());
-    if (anyCovers(excludes, path)) {
+    String key = cursor.string();
+    String path = SourceWalker.path(parent, key);
+    String spelled =
+        forDisplay && (parent != parentSpelled || key.endsWith("."))
+            ? Mapped.join(parentSpelled, key)
+            : path;
+    if (anyCovers(excludes, path) || (spelled != path && anyCovers(excludes, spelled))) {
       cursor.skipValue();
       return false;
     }
-    return value(path, parentIncluded || anyCovers(includes, path), start);
+    return value(path, spelled, parentIncluded || anyCovers(includes, spelled), start);
   }
 
   /** As in OpenSearch, an array that an exclusion reaches into keeps nothing that is empty. */
-  private boolean element(String path, boolean included) throws IOException {
+  private boolean element(String path, String spelled, boolean included) throws IOException {
     byte first = cursor.peek();
     boolean container = first == '{' || first == '[';
-    return (prunes && container && excludes.stream().anyMatch(glob -> glob.reachesInto(path)))
-        ? children(path, included)
-        : value(path, included, cursor.position());
+    return (forDisplay && container && excludes.stream().anyMatch(glob -> glob.reachesInto(path)))
+        ? children(path, spelled, included)
+        : value(path, spelled, included, cursor.position());
   }
 
   /** Copies the next value, with whatever lies between {@code start} and it. */
-  private boolean value(String path, boolean included, int start) throws IOException {
+  private boolean value(String path, String spelled, boolean included, int start)
+      throws IOException {
     byte first = cursor.peek();
     if (first == '{' || first == '[') {
       out.append(source, start, cursor.position() - start);
-      return children(path, included) || included;
+      return children(path, spelled, included) || included;
     }
     if (included) {
       copyToken(start);

@@ -3,7 +3,6 @@ package io.evenkeel.query.render;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.StrictJson;
@@ -31,20 +30,6 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
     if (includes.size() + excludes.size() > MAX_PATTERNS) {
       throw ApiException.badRequest("[_source] is limited to " + MAX_PATTERNS + " patterns");
     }
-    includes = asPaths(includes);
-    excludes = asPaths(excludes);
-  }
-
-  /** A pattern may be spelled as its key is, with dots at its end. */
-  private static List<Glob> asPaths(List<Glob> globs) {
-    for (int i = 0; i < globs.size(); i++) {
-      if (globs.get(i).pattern().endsWith(".")) {
-        return globs.stream()
-            .map(glob -> new Glob(FieldNames.of(glob.pattern()), glob.isLiteral()))
-            .toList();
-      }
-    }
-    return globs;
   }
 
   /** Reads a body's {@code _source}: a boolean, names, or includes and excludes. */
