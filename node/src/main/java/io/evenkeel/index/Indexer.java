@@ -70,6 +70,7 @@ final class Indexer implements AutoCloseable {
   private volatile @Nullable Thread thread;
   private volatile CompletableFuture<?> ended = CompletableFuture.completedFuture(null);
   private volatile boolean closed;
+  private volatile boolean broken;
   private volatile boolean foldEnded;
   private volatile boolean folding;
   private volatile boolean lacksMemory;
@@ -165,6 +166,12 @@ final class Indexer implements AutoCloseable {
     return nearlyFull;
   }
 
+  /** Whether it has failed, and not had every group ready since. */
+  boolean isBroken() {
+    return broken;
+  }
+
+  /** Whether it has failed several times, and not yet worked for long. */
   boolean isFailing() {
     return failures >= FAILURES_BEFORE_EMPTYING;
   }
@@ -202,6 +209,9 @@ final class Indexer implements AutoCloseable {
     lacksMemory = current.index().lacksMemory();
     nearlyFull = current.index().isNearlyFull();
     unreadable = current.unreadable();
+    if (broken && current.unready().isEmpty()) {
+      broken = false;
+    }
     return backlog.peek() != null ? 0 : rest;
   }
 
@@ -298,20 +308,26 @@ final class Indexer implements AutoCloseable {
       boolean large = snapshot.served().count() >= KernelWarmUp.LEAST_LISTINGS;
       publisher.accept(snapshot);
       if (large && !rehearsal.hasStarted()) {
-        startsNeeded = !isCovered();
         // A server that starts with its listings leaves its shares to others while it rehearses.
         startsCold |= !current.hasAnyReady();
+        startsNeeded = !isCovered();
         rehearsal.start(this::wake);
       }
     }
   }
 
-  /** Whether others answer for all of this server's groups, so that no request waits for it. */
+  /**
+   * Whether others answer for all of this server's groups, so that no request waits for it. One
+   * that is in sync before its index is ready was needed, and its peers may be no further.
+   */
   private boolean isCovered() {
     ClusterMap map = parts.maps().current();
     return backlog.groups().stream()
         .filter(group -> group < map.groups().size())
-        .allMatch(group -> map.serving(map.group(group)).size() >= 2);
+        .map(map::group)
+        .allMatch(
+            group ->
+                map.serving(group).size() >= 2 && !(startsCold && map.serves(parts.self(), group)));
   }
 
   private void publishNothing() {
@@ -320,6 +336,7 @@ final class Indexer implements AutoCloseable {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.
   private void failed(Throwable cause) {
+    broken = true;
     if (!(cause instanceof NoMemoryException)) {
       LOG.error(
           "indexing failed; the search index will be checked against the record store", cause);

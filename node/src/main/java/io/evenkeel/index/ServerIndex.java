@@ -146,8 +146,11 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
     return IndexingLag.isFarBehind(backlog, clock.nowNanos());
   }
 
-  @Override
-  public boolean isFailing() {
+  boolean isBroken() {
+    return indexer.isBroken();
+  }
+
+  boolean isFailing() {
     return indexer.isFailing();
   }
 

@@ -354,8 +354,11 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   }
 
   @Override
-  public boolean isFailing() {
-    return searched.values().stream().anyMatch(feed -> feed.index.isFailing());
+  public Set<Long> broken() {
+    return searched.entrySet().stream()
+        .filter(each -> each.getValue().index.isBroken())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   @Override

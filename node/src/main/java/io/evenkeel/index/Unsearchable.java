@@ -14,6 +14,17 @@ public record Unsearchable(List<Copy> copies) {
   /** One server's listings of one index in one group. */
   public record Copy(int server, long indexId, int group) {}
 
+  /** The names of the servers that have such a copy. */
+  public List<String> servers(ClusterMap map) {
+    return copies.stream()
+        .map(Copy::server)
+        .distinct()
+        .filter(server -> server < map.servers().size())
+        .map(server -> map.server(server).name())
+        .sorted()
+        .toList();
+  }
+
   /** The names of the indexes that have a group for which no server answers, the silent aside. */
   public List<String> partialIndexes(ClusterMap map, Collection<Integer> silent) {
     var all = new HashSet<>(copies);

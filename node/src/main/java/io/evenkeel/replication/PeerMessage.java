@@ -121,7 +121,7 @@ public sealed interface PeerMessage extends Message {
   /** What a server says of itself. */
   enum Health {
     WELL,
-    /** Its disk or index is stuck, or its index keeps failing. */
+    /** Its disk or index is stuck. */
     AILING,
     /** It has stopped answering for good, and gives up its leases. */
     STOPPED

@@ -156,7 +156,7 @@ public final class Coordination {
     Health health = health(map, silent, mayBeRunning(waiting.join())).withPartialIndexes(partial);
     health = health.withStuck(map, roll.troubles(Stuck.class).stream().map(Stuck::server).toList());
     health = health.withCold(map, roll.troubles(Cold.class).stream().map(Cold::server).toList());
-    health = troubles.addMemoryTo(health);
+    health = troubles.addMemoryTo(troubles.addUnsearchableTo(health, map));
     for (Lapse lapse : roll.troubles(Lapse.class)) {
       health = health.with(Health.Status.YELLOW, lapse.problem(map));
     }

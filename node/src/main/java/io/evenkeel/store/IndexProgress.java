@@ -2,6 +2,7 @@ package io.evenkeel.store;
 
 import io.evenkeel.map.IndexInfo;
 import java.util.Collection;
+import java.util.Set;
 
 /**
  * How far the search indexes have followed the record store. Every method is cheap and thread-safe.
@@ -61,8 +62,13 @@ public interface IndexProgress {
     return true;
   }
 
-  /** Whether the index has failed several times, as on a full disk, and not yet worked for long. */
-  boolean isFailing();
+  /**
+   * The ids of the indexes that are closed or have failed, and have not been ready since. Nobody
+   * can tell when they will be, so only searches may wait for them.
+   */
+  default Set<Long> broken() {
+    return Set.of();
+  }
 
   /** Runs the task, on any thread, whenever a position advances or the index keeps up again. */
   void onProgress(Runnable task);

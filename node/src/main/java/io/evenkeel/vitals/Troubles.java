@@ -1,6 +1,7 @@
 package io.evenkeel.vitals;
 
 import io.evenkeel.index.Unsearchable;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
 import io.evenkeel.tree.RollCall;
 import io.evenkeel.wire.Codec;
@@ -37,6 +38,17 @@ public record Troubles(
             all.stream().flatMap(each -> each.unsearchable.copies().stream()).toList()),
         all.stream().flatMap(each -> each.disks.stream()).toList(),
         all.stream().flatMap(each -> each.shortOfMemory.stream()).sorted().toList());
+  }
+
+  /** That health, but at best yellow while a member that is in sync can answer no search. */
+  public Health addUnsearchableTo(Health health, ClusterMap map) {
+    List<String> servers = unsearchable.servers(map);
+    return servers.isEmpty()
+        ? health
+        : health.with(
+            Health.Status.YELLOW,
+            "The search index is not ready on %s, so only other servers can answer. Writes go on. If this lasts, the servers' logs say why."
+                .formatted(servers));
   }
 
   /** That health, but at best yellow while a server is short of memory. */

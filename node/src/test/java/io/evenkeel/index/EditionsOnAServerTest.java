@@ -193,6 +193,7 @@ class EditionsOnAServerTest {
       Unsearchable own = server.indexes().unsearchable();
 
       assertThat(own.partialIndexes(server.current(), List.of(1))).isEmpty();
+      assertThat(own.servers(server.current())).containsExactly("server-0");
       List<String> partial = own.partialIndexes(server.current(), List.of(1, 2));
       assertThat(partial).containsExactly("jobs");
       assertThat(Health.of(server.current(), 3).withPartialIndexes(partial).status())

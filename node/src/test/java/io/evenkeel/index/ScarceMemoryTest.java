@@ -38,7 +38,7 @@ class ScarceMemoryTest extends OneIndexedServer {
         assertThat(view.refused()).hasSize(IndexedServer.GROUPS);
       }
     }
-    assertThat(server.indexes().isFailing()).isFalse();
+    assertThat(server.index().isFailing()).isFalse();
     assertThat(files()).containsExactlyInAnyOrderElementsOf(bases);
 
     giveMemoryBack.run();

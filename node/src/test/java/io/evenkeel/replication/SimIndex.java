@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** A stand-in for the search index: it makes changes searchable a little after they are applied. */
@@ -135,6 +136,11 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     failing = true;
   }
 
+  /** Ends a failure, but no stall. */
+  public void mend() {
+    failing = false;
+  }
+
   /** Behaves as if the server had one more index, which is ready for no group until resumed. */
   public void addUnreadyIndex() {
     anotherIsUnready = true;
@@ -156,8 +162,8 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   }
 
   @Override
-  public boolean isFailing() {
-    return failing;
+  public Set<Long> broken() {
+    return failing ? Set.copyOf(indexIds()) : Set.of();
   }
 
   public void resume() {

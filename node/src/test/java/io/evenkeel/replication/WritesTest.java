@@ -319,19 +319,6 @@ class WritesTest {
   }
 
   @Test
-  void anIndexThatKeepsFailingTakesItsServerOutUntilItWorks() {
-    int failing = rig.follower(0);
-    rig.server(failing).index().fail();
-    rig.run(60);
-    assertThat(rig.group().inSyncServers()).hasSize(2).doesNotContain(failing);
-    assertThat(rig.put("a", "one").copies()).isEqualTo(2);
-
-    rig.server(failing).index().resume();
-    rig.run(10);
-    assertThat(rig.canAnswer(failing, 0)).isTrue();
-  }
-
-  @Test
   void aServerWhoseIndexLacksAWriteForTwoSecondsStopsAnswering() {
     int slow = rig.follower(0);
     rig.server(slow).index().stall(false);

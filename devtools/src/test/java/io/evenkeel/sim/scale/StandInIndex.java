@@ -195,11 +195,6 @@ final class StandInIndex implements ChangeListener, IndexProgress, ShareCounter.
   }
 
   @Override
-  public boolean isFailing() {
-    return false;
-  }
-
-  @Override
   public void onProgress(Runnable task) {
     watchers.add(task);
   }

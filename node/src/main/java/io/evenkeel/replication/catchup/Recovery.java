@@ -204,8 +204,7 @@ public final class Recovery {
         && mayEnter(group, host.self.server())
         && own.equals(best(group))
         && !mustPool(group)
-        && own.epoch() <= group.epoch()
-        && member.searchableIfNeeded() >= member.log().applied();
+        && own.epoch() <= group.epoch();
   }
 
   /**

@@ -110,9 +110,9 @@ public final class Neighbours {
     return false;
   }
 
-  public void ailing(boolean isStuck, boolean indexFails) {
+  public void ailing(boolean isStuck) {
     stuck = isStuck;
-    health = isStuck || indexFails ? Health.AILING : Health.WELL;
+    health = isStuck ? Health.AILING : Health.WELL;
   }
 
   /** Whether this server's disk or index lets no write past. Any thread may ask. */

@@ -129,10 +129,9 @@ public final class Follower {
   }
 
   private long searchable() {
-    if (!member.inSync() && member.host.reentry.holdsBack(member)) {
-      return IndexProgress.NOT_READY;
-    }
-    return member.inSync() || member.writable() ? member.searchable() : member.searchableIfNeeded();
+    boolean joinsLater =
+        !member.inSync() && (member.host.reentry.holdsBack(member) || member.awaitsItsIndexes());
+    return joinsLater ? IndexProgress.NOT_READY : member.indexed();
   }
 
   /**

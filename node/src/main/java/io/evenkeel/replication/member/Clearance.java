@@ -81,8 +81,7 @@ public final class Clearance {
       failedRounds = 0;
     }
     boolean passed = log.overwrites().clear(position);
-    long indexed = host.index.readyPosition(member.id);
-    log.overwrites().indexed(indexed == IndexProgress.NOT_READY ? log.applied() : indexed);
+    log.overwrites().indexed(member.indexed());
     complete(waiter -> waiter.position <= position, true);
     return passed;
   }
@@ -176,7 +175,7 @@ public final class Clearance {
 
   /** Answers another member. */
   public Owing owe(Owe ask) {
-    long position = Math.max(ask.atLeast(), Math.min(ask.wanted(), member.searchable()));
+    long position = Math.max(ask.atLeast(), Math.min(ask.wanted(), member.indexed()));
     promise(position);
     return new Owing(position);
   }
@@ -196,7 +195,7 @@ public final class Clearance {
     long now = host.now();
     complete(
         waiter -> !member.answersFrom(log) || now - waiter.sinceNanos > Timing.LONGEST_HOLD, false);
-    long searchable = member.searchable();
+    long searchable = member.indexed();
     long shown = 0;
     long overdue = 0;
     for (Waiter waiter : waiters) {

@@ -9,6 +9,7 @@ import io.evenkeel.replication.PeerMessage.Pledge;
 import io.evenkeel.replication.leases.LeaseFence;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -243,16 +244,23 @@ public final class Member implements GroupLog.Observer {
         && !hasResigned();
   }
 
-  public long searchable() {
-    return host.index.searchablePosition(id);
+  /**
+   * How far those of its indexes have got that are ready. The others refuse searches by themselves,
+   * so nothing waits for them.
+   */
+  public long indexed() {
+    long ready = host.index.readyPosition(id);
+    return ready == IndexProgress.NOT_READY ? log.applied() : ready;
   }
 
   /**
-   * How far its indexes have got, for a group that cannot take writes without it. An index that is
-   * still being opened does not count: it answers no search, and must not hold up the others.
+   * Whether it had better join later, when it can answer searches. That never keeps a group from
+   * taking writes, and a broken index keeps none from having all its copies.
    */
-  public long searchableIfNeeded() {
-    return host.index.isFailing() ? searchable() : host.index.readyPosition(id);
+  public boolean awaitsItsIndexes() {
+    return writable
+        && host.index.searchablePosition(id) == IndexProgress.NOT_READY
+        && (group.inSync().size() >= group.members().size() || host.index.broken().isEmpty());
   }
 
   /** The other replicas that commits and leases need: those in sync, and a pledged joiner. */
@@ -308,7 +316,7 @@ public final class Member implements GroupLog.Observer {
       log.distrust();
     }
     boolean joins = standing == null && !justSplit;
-    if (joins && inSync() && Math.max(searchable(), 0) < releases.released()) {
+    if (joins && inSync() && Math.max(host.index.searchablePosition(id), 0) < releases.released()) {
       // A refresh may have passed this member over while it was only pledged.
       releases.owe(releases.released());
     }

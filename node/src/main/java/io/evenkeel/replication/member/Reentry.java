@@ -2,7 +2,6 @@ package io.evenkeel.replication.member;
 
 import io.evenkeel.map.Group;
 import io.evenkeel.replication.Timing;
-import io.evenkeel.store.IndexProgress;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -73,7 +72,7 @@ public final class Reentry {
       return;
     }
     logged.add(member.id);
-    if (member.searchable() == IndexProgress.NOT_READY) {
+    if (member.awaitsItsIndexes()) {
       return;
     }
     review();

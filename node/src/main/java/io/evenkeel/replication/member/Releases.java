@@ -93,7 +93,7 @@ public final class Releases {
   }
 
   /** Notes that entries up to the position may have been acknowledged without this member. */
-  void owe(long position) {
+  public void owe(long position) {
     host.loop.requireInLoop();
     due = Math.max(due, position);
     publish();

@@ -57,7 +57,6 @@ public final class Resignation {
             && member.host.self.bootId() == ask.bootId()
             && member.log().flaw() == Flaw.NONE
             && member.log().last().compareTo(new LogPoint(ask.entryEpoch(), ask.position())) >= 0
-            && member.searchableIfNeeded() >= member.log().applied()
         ? new Probe.Successor(member.host.neighbours.heard(), member.log().owners())
         : new Probe.Successor(0, List.of());
   }

@@ -202,8 +202,7 @@ public final class Moves {
     host.loop.requireInLoop();
     if (!underWay()) {
       finish(batchSize);
-    } else if (member.searchable() >= awaitedPosition
-        && leader.followersCanSearch(awaitedPosition)) {
+    } else if (member.indexed() >= awaitedPosition && leader.followersCanSearch(awaitedPosition)) {
       Group group = member.group();
       long generation = member.log().lastMarks().generation();
       proposer.submit(new Command.PublishGeneration(group.id(), group.epoch(), generation));

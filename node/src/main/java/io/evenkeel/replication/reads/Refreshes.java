@@ -10,6 +10,7 @@ import io.evenkeel.replication.member.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Waits until what this server has applied is searchable. */
@@ -82,7 +83,27 @@ public final class Refreshes {
     return host.map.ranges().heirsOf(goal.group, goal.depth).stream()
         .map(members::get)
         .filter(member -> member != null && member.inSync())
-        .allMatch(
-            member -> host.index.searchablePosition(member.id, goal.indexIds) >= goal.position);
+        .allMatch(member -> isReached(goal, member));
+  }
+
+  /** A broken index is not waited for. It answers no search until it shows the position. */
+  private boolean isReached(Goal goal, Member member) {
+    if (host.index.searchablePosition(member.id, goal.indexIds) >= goal.position) {
+      return true;
+    }
+    Set<Long> broken = host.index.broken();
+    boolean excused =
+        !broken.isEmpty()
+            && member.indexed() >= goal.position
+            && goal.indexIds.stream()
+                .allMatch(
+                    id ->
+                        broken.contains(id)
+                            || host.index.searchablePosition(member.id, List.of(id))
+                                >= goal.position);
+    if (excused) {
+      member.releases().owe(goal.position);
+    }
+    return excused;
   }
 }

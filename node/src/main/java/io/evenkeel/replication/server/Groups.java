@@ -243,9 +243,9 @@ final class Groups {
       diskRecovered = host.store.sync();
     }
     diskStuck |= !diskRecovered.isDone();
-    // A slow index only slows writes. One that has stopped or keeps failing takes the server out.
+    // A slow index only slows writes. One that has stopped takes the server out.
     boolean indexStuck = indexWatch.stalled(holding, host.indexWaits.steps());
-    host.neighbours.ailing(diskStuck || indexStuck, host.index.isFailing());
+    host.neighbours.ailing(diskStuck || indexStuck);
     long now = host.now();
     boolean troubled = mapChanged || !host.neighbours.allWell();
     boolean round = troubled || now - roundNanos >= QUIET_ROUND;
