@@ -96,6 +96,7 @@ final class UserCommand implements Callable<Integer> {
                     table.add(
                         user, its.label(), "" + users.passwords(user), shown(users.scopeOf(user))));
         System.out.print(table);
+        users.problems().forEach(System.out::println);
       } else {
         change(users, scope, settings);
         Path file = settings.folder().users();
@@ -116,12 +117,17 @@ final class UserCommand implements Callable<Integer> {
       throw new CommandException("A scope needs add, --indexes, and the role read or write.");
     }
     try {
-      return new Scope(
-          name,
-          indexes,
-          filter == null ? null : Json.parseObject(filter.getBytes(UTF_8)),
-          hidden,
-          sharedScores);
+      var scope =
+          new Scope(
+              name,
+              indexes,
+              filter == null ? null : Json.parseObject(filter.getBytes(UTF_8)),
+              hidden,
+              sharedScores);
+      if (scope.problem() != null) {
+        throw new IllegalArgumentException(scope.problem());
+      }
+      return scope;
     } catch (ApiException | IllegalArgumentException e) {
       throw new CommandException("Cannot use that scope: " + e.getMessage() + ".");
     }
@@ -144,6 +150,9 @@ final class UserCommand implements Callable<Integer> {
           known == null
               ? "There is no user " + name + "."
               : "There is a user " + name + " already.");
+    }
+    if (action != Action.REMOVE && users.isShutOut(name)) {
+      throw new CommandException(name + " is shut out, and 'user list' says why. Mend that first.");
     }
     Path file = settings.credentials(name);
     if (action == Action.REMOVE) {

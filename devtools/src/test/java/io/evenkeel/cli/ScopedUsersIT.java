@@ -12,11 +12,14 @@ import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Endpoint;
 import io.evenkeel.tools.client.Request;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ScopedUsersIT {
@@ -135,8 +138,35 @@ class ScopedUsersIT {
       }
       assertThat(cluster.send("GET", tasks.get("rotated"), "").json().get("completed"))
           .hasToString("false");
-      assertThat(Files.readString(cluster.local().node("router-0").log()))
-          .containsPattern("\"refused\",\"user\":\"removed\".*127.0.0.1.*_delete_by_query");
+      Path log = cluster.local().node("router-0").log();
+      var ended = Pattern.compile("\"ended\",\"user\":\"removed\".*\"task\":.*\"status\":[45]");
+      assertThat(Wait.until(Duration.ofSeconds(20), () -> ended.matcher(read(log)).find()))
+          .isTrue();
+      assertThat(read(log))
+          .containsPattern("\"refused\",\"user\":\"removed\".*127.0.0.1.*_delete_by_query")
+          .containsPattern("\"accepted\",\"user\":\"rotated\".*\"task\":")
+          .doesNotContain("\"ended\",\"user\":\"rotated\"");
+
+      Files.writeString(scoped, read(scoped).replaceFirst("rotated\\*", "rotated-*"));
+      assertThat(
+              Wait.until(
+                  Duration.ofSeconds(20),
+                  () ->
+                      cluster
+                          .send("GET", "/_cluster/health", "")
+                          .json()
+                          .toString()
+                          .contains("rotated is shut out")))
+          .isTrue();
+      assertThat(Launcher.run("user", "retire", "rotated", "--dir", settings.dir()).exit()).isOne();
+    }
+  }
+
+  private static String read(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

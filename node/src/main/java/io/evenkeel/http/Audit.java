@@ -2,23 +2,24 @@ package io.evenkeel.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Platform;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The audit log: a line of JSON in the router's log as each audited call begins and ends, and for
- * each refusal.
- *
- * @param from the client's address
+ * each refusal. Each request has one.
  */
-public record Audit(String user, String from, String method, String url) {
+public final class Audit {
   private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
   private static final int MOST_CHARS = 2000;
 
@@ -61,6 +62,39 @@ public record Audit(String user, String from, String method, String url) {
     }
   }
 
+  /** Work that outlasts its request's reply. */
+  private record Task(String id, Supplier<End> awaitEnd) {}
+
+  /**
+   * How a task has ended.
+   *
+   * @param status what a client that waited would have got
+   */
+  public record End(int status, JsonNode outcome) {}
+
+  private final String user;
+  private final String from;
+  private final String method;
+  private final String url;
+  private volatile @Nullable Task task;
+
+  /** {@code from} is the client's address. */
+  Audit(String user, String from, String method, String url) {
+    this.user = user;
+    this.from = from;
+    this.method = method;
+    this.url = url;
+  }
+
+  /**
+   * Says that the call goes on as a task, so that its reply is not logged as its end.
+   *
+   * @param awaitEnd blocks until the task has ended, and may throw its failure
+   */
+  public void goesOnAs(String id, Supplier<End> awaitEnd) {
+    task = new Task(id, awaitEnd);
+  }
+
   void began(byte @Nullable [] shownBody) {
     ObjectNode line = line("began");
     if (shownBody != null) {
@@ -70,8 +104,27 @@ public record Audit(String user, String from, String method, String url) {
     LOG.info("{}", line);
   }
 
+  /** The request has been answered. */
   void ended(int status) {
-    LOG.info("{}", line("ended").put("status", status));
+    Task begun = task;
+    if (begun == null) {
+      LOG.info("{}", line("ended").put("status", status));
+    } else {
+      LOG.info("{}", line("accepted").put("task", begun.id).put("status", status));
+      Platform.threads(Thread::startVirtualThread).execute(() -> logEnd(begun));
+    }
+  }
+
+  private void logEnd(Task begun) {
+    ObjectNode line = line("ended").put("task", begun.id);
+    try {
+      End end = begun.awaitEnd.get();
+      line.put("status", end.status).set("outcome", end.outcome);
+    } catch (RuntimeException e) {
+      ApiException error = Errors.explain(e);
+      line.put("status", error.status()).put("reason", cut(error.reason()));
+    }
+    LOG.info("{}", line);
   }
 
   /**

@@ -16,8 +16,10 @@ import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -61,9 +63,43 @@ public final class Credentials {
   private record UserFile(int format, List<User> users) {}
 
   private final List<User> users;
+  private final SortedMap<String, String> shutOut = new TreeMap<>();
 
   private Credentials(List<User> users) {
     this.users = users;
+    Map<String, User> firsts = new HashMap<>();
+    for (User user : users) {
+      User first = firsts.putIfAbsent(user.name, user);
+      String problem = first == null ? problemOf(user.scope) : conflict(first, user);
+      if (problem != null) {
+        shutOut.put(user.name, problem);
+      }
+    }
+  }
+
+  private static @Nullable String problemOf(@Nullable Scope scope) {
+    return scope == null ? null : scope.problem();
+  }
+
+  private static @Nullable String conflict(User one, User other) {
+    return one.role == other.role && Objects.equals(one.scope, other.scope)
+        ? null
+        : "its passwords have different roles or scopes";
+  }
+
+  /** Whether a user's rights are in doubt, so that it has none. The other users keep theirs. */
+  public boolean isShutOut(String name) {
+    return shutOut.containsKey(name);
+  }
+
+  /** A sentence for each user that is shut out. */
+  public List<String> problems() {
+    return shutOut.entrySet().stream()
+        .map(
+            each ->
+                "The user %s is shut out, since %s. Edit its entries in the files of users, or remove it and add it again."
+                    .formatted(each.getKey(), each.getValue()))
+        .toList();
   }
 
   /**

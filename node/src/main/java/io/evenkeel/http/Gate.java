@@ -62,7 +62,8 @@ final class Gate {
       Caller caller, String proof, @Nullable Credentials provenBy, Supplier<Credentials> latest) {
     return () -> {
       Credentials users = latest.get();
-      return users == provenBy || caller.equals(users.callerOf(proof));
+      return users == provenBy
+          || (caller.equals(users.callerOf(proof)) && !users.isShutOut(caller.user()));
     };
   }
 
@@ -95,6 +96,10 @@ final class Gate {
           401,
           "security_exception",
           authorization.isEmpty() ? "missing credentials" : "wrong user name or password");
+    } else if (credentials.isShutOut(caller.user())) {
+      throw forbidden( // The reason may quote its filter.
+          "the user [%s] is shut out until an admin mends its scope. The cluster's health says why"
+              .formatted(caller.user()));
     }
     return caller;
   }

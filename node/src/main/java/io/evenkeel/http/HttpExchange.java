@@ -77,6 +77,7 @@ final class HttpExchange {
   private String routeName = "none";
   private Renderer renderer = Renderer.PLAIN;
   private @Nullable Accepted accepted;
+  private @Nullable Audit handlersAudit;
   private @Nullable Reply reply;
 
   HttpExchange(HttpRequest head, HttpLimits limits, ByteBufAllocator allocator) {
@@ -165,7 +166,8 @@ final class HttpExchange {
   }
 
   private Audit audit() {
-    return new Audit(caller.user(), client, method.name(), uri);
+    Audit ofHandler = handlersAudit;
+    return ofHandler != null ? ofHandler : new Audit(caller.user(), client, method.name(), uri);
   }
 
   private Reply render(Throwable failure) {
@@ -175,6 +177,7 @@ final class HttpExchange {
   /** Runs the handler and renders its answer. {@code done} is called once, on any thread. */
   void run(Threads threads, Permit permit, Consumer<Reply> done) {
     phase = Phase.RUNNING;
+    handlersAudit = audit();
     Accepted request = Objects.requireNonNull(accepted);
     Consumer<Reply> ending =
         request.route().isAudited() ? done.andThen(sent -> audit().ended(sent.status())) : done;

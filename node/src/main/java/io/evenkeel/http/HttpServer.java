@@ -43,11 +43,17 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup ioThreads;
   private final Channel listener;
   private final Clients clients;
+  private final @Nullable Supplier<Credentials> users;
 
   /** The open connections, and when they must go. */
   private record Clients(Map<Channel, ClientConnection> open, Departure departure) {}
 
-  private HttpServer(EventLoopGroup ioThreads, Channel listener, Clients clients) {
+  private HttpServer(
+      EventLoopGroup ioThreads,
+      Channel listener,
+      Clients clients,
+      @Nullable Supplier<Credentials> users) {
+    this.users = users;
     this.clients = clients;
     this.ioThreads = ioThreads;
     this.listener = listener;
@@ -140,7 +146,12 @@ public final class HttpServer implements AutoCloseable {
       https.watch();
       listener.closeFuture().addListener(_ -> https.close());
     }
-    return new HttpServer(ioThreads, listener, clients);
+    return new HttpServer(ioThreads, listener, clients, credentials);
+  }
+
+  /** What health is to say of the users who are shut out. */
+  public List<String> userProblems() {
+    return users == null ? List.of() : users.get().problems();
   }
 
   private static ChannelInitializer<Channel> pipeline(

@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.ScopeFilter;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Glob;
 import java.util.List;
@@ -49,6 +50,12 @@ public record Scope(
               .formatted(MOST_PATTERNS, what));
     }
     return List.copyOf(patterns);
+  }
+
+  /** Why no index could keep its user to it, or null. */
+  public @Nullable String problem() {
+    String problem = filter == null ? null : ScopeFilter.problem(filter);
+    return problem == null ? null : "its filter is refused: " + problem;
   }
 
   /** Whether it may use the name of an index or an alias. */

@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -99,7 +100,7 @@ public final class Coordination {
   private final CatchUp catchUp;
   private final UncheckedWords unchecked;
   private volatile boolean warmingUp;
-  private volatile Supplier<List<String>> lateLogs = List::of;
+  private final List<Supplier<List<String>>> otherProblems = new CopyOnWriteArrayList<>();
   private final AtomicInteger failedChecks = new AtomicInteger();
   private final AtomicReference<Poll> lastPoll =
       new AtomicReference<>(new Poll(Platform.nanoTime(), List.of(), RivalLeaders.NONE));
@@ -160,7 +161,7 @@ public final class Coordination {
     for (Lapse lapse : roll.troubles(Lapse.class)) {
       health = health.with(Health.Status.YELLOW, lapse.problem(map));
     }
-    for (String problem : lateLogs.get()) {
+    for (String problem : otherProblems.stream().flatMap(each -> each.get().stream()).toList()) {
       health = health.with(Health.Status.YELLOW, problem);
     }
     return new Checkup(map, withUnlevelWords(health, map), disks);
@@ -266,9 +267,9 @@ public final class Coordination {
     new TreeBalanceClient(tree, maps).levelWithout(server, permit).join();
   }
 
-  /** Says where health learns which repositories' logs are behind. It must not block. */
-  public void findLateLogsWith(Supplier<List<String>> problems) {
-    lateLogs = problems;
+  /** Says where health learns of more that makes it yellow. It must not block. */
+  public void findProblemsWith(Supplier<List<String>> problems) {
+    otherProblems.add(problems);
   }
 
   /** Says whether this router is still getting ready for a full load, and so is not green. */

@@ -36,6 +36,9 @@ public final class Tasks {
   private static final int MOST_IN_BACKGROUND = 16;
   private static final int MOST_ENDED = 100;
 
+  /** A task in the background. */
+  public record Started(String id, CompletableFuture<Void> ended) {}
+
   private final String router;
   private final Loop loop;
   private final Calls calls;
@@ -83,12 +86,12 @@ public final class Tasks {
   }
 
   /**
-   * Starts the work on a thread of its own, and returns its id. It blocks until every router can
-   * find that id. If it throws, the work is never started.
+   * Starts the work on a thread of its own. It blocks until every router can find its id. If it
+   * throws, the work is never started.
    *
    * @param client that of the request. One that has gone would never learn the id
    */
-  public String start(TaskWork operation, Permit client) {
+  public Started start(TaskWork operation, Permit client) {
     Task task = begin(operation, true);
     report();
     try {
@@ -101,8 +104,10 @@ public final class Tasks {
       forget(task);
       throw notStarted;
     }
-    Platform.threads(Thread::startVirtualThread).execute(() -> finish(task, operation));
-    return task.id();
+    return new Started(
+        task.id(),
+        CompletableFuture.runAsync(
+            () -> finish(task, operation), Platform.threads(Thread::startVirtualThread)));
   }
 
   /** Whether no task runs here, and a board has the result of each that has ended. */

@@ -26,6 +26,9 @@ final class Dictionary {
   }
 
   static Dictionary of(TermStatistics statistics, String field) {
+    if (statistics instanceof TermStatistics.CountsOnly) { // Each would take a place in the cache.
+      return new Dictionary(List.of());
+    }
     return CACHE
         .get(statistics, _ -> new ConcurrentHashMap<>())
         .computeIfAbsent(field, _ -> new Dictionary(statistics.terms(field)));

@@ -1,6 +1,7 @@
 package io.evenkeel.query.plan;
 
 import java.util.Collection;
+import java.util.List;
 
 /** One version of the cluster-wide term counts. */
 public interface TermStatistics {
@@ -20,4 +21,32 @@ public interface TermStatistics {
 
   /** The field's commonest terms, in any order. Fuzzy queries take their weight from them. */
   Collection<String> terms(String field);
+
+  /** Counts any term that it is asked for, and names none. */
+  record CountsOnly(TermStatistics whole) implements TermStatistics {
+    @Override
+    public long docCount(String field) {
+      return whole.docCount(field);
+    }
+
+    @Override
+    public long sumTotalTermFreq(String field) {
+      return whole.sumTotalTermFreq(field);
+    }
+
+    @Override
+    public long docFreq(String field, String term) {
+      return whole.docFreq(field, term);
+    }
+
+    @Override
+    public boolean mayExist(String field, String term) {
+      return whole.mayExist(field, term);
+    }
+
+    @Override
+    public Collection<String> terms(String field) {
+      return List.of();
+    }
+  }
 }

@@ -28,16 +28,38 @@ import org.jspecify.annotations.Nullable;
  * @param stored whole, or null if there is none
  */
 record FencedWrite(Fence fence, String id, @Nullable Listing stored) {
+  /** It is above the nanoseconds since 1970 until 2116. */
+  private static final long HIGHEST_VERSION = 1L << 62;
+
   /**
    * Throws a 403 if the listing is another's, or the id can only be. Even a delete leaves a version
    * there.
    */
-  static FencedWrite over(ReadResult read, Fence fence, String id) {
+  static FencedWrite over(ReadResult read, Fence fence, String id, Condition condition) {
+    checkVersion(condition, fence);
     Listing stored = ReadEndpoints.listing(read, id);
     if (stored == null ? !fence.admitsId(id) : !fence.admits(stored)) {
       throw fence.scope().refusal("may not write the id [" + id + "]");
     }
     return new FencedWrite(fence, id, stored);
+  }
+
+  /**
+   * Throws a 403 for a version that would leave an id no room to rise. A tombstone keeps its
+   * version for good, and the id may be another's.
+   */
+  private static void checkVersion(Condition condition, Fence fence) {
+    long version =
+        switch (condition) {
+          case Condition.External external -> external.version();
+          case Condition.Exported exported -> exported.version();
+          default -> 0;
+        };
+    if (fence.hasFilter() && version > HIGHEST_VERSION) {
+      throw fence
+          .scope()
+          .refusal("has a filter, and so may give no version above " + HIGHEST_VERSION);
+    }
   }
 
   /** What the user's update starts from. */

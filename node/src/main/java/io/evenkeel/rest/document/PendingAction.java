@@ -225,7 +225,8 @@ final class PendingAction {
       throw ApiException.blocked(
           "a user with a filter or hidden fields can write only once every node is upgraded");
     }
-    fenced = fence == null ? null : FencedWrite.over(stored, fence, action.id());
+    fenced =
+        fence == null ? null : FencedWrite.over(stored, fence, action.id(), action.condition());
     if (isUpdate()) {
       index = from;
       nowMillis = indexes.nowMillis();

@@ -3,17 +3,16 @@ package io.evenkeel.rest.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.http.Json;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.evenkeel.http.Scope;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.Extras;
-import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.ScopeFilter;
 import io.evenkeel.query.SearchRequest;
-import io.evenkeel.query.parse.Circumstances;
 import io.evenkeel.query.parse.Preliminaries;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.FieldsRead;
-import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
@@ -25,9 +24,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Mapped;
-import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Glob;
-import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
@@ -36,7 +33,6 @@ import java.time.InstantSource;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,16 +73,20 @@ public final class Fence {
 
   private static final TermStatistics EVEN_WEIGHTS = new EvenWeights();
 
-  /** The filter as it was parsed at some time, which matters only if it says {@code now}. */
-  private record Parsed(Node filter, long atMillis) {}
+  /** One for each version, since a parsed search is reused only under the very same statistics. */
+  private static final LoadingCache<TermStatistics, TermStatistics> SHARED_COUNTS =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .weakValues()
+          .executor(Runnable::run)
+          .build(TermStatistics.CountsOnly::new);
 
   private final Scope scope;
   private final OpenIndex whole;
   private final @Nullable JsonNode filter;
-  private final boolean changesWithTime;
   private final Hiding hiding;
   private final InstantSource clock;
-  private volatile @Nullable Parsed parsed;
+  private volatile @Nullable ScopeFilter parsed;
   private volatile boolean warned;
 
   /** Takes the index as an admin sees it, and the filter that the user has there. */
@@ -95,7 +95,6 @@ public final class Fence {
     this.whole = whole;
     this.filter = filter;
     this.clock = clock;
-    changesWithTime = filter != null && filter.toString().contains("now");
     hiding = new Hiding(whole.schema().hiddenBy(scope.hidden().stream().map(Glob::new).toList()));
   }
 
@@ -116,32 +115,14 @@ public final class Fence {
     return hiding;
   }
 
-  /** The matches of a query that rests on no estimate and on no other search. Throws a 400. */
-  static Node parse(String index, Schema schema, JsonNode query, long nowMillis) {
-    byte[] body = Surrogates.escaped(Json.object().set("query", query).toString()).getBytes(UTF_8);
-    SearchRequest search =
-        new SearchParser(index, schema, new NoStatistics(), nowMillis)
-            .under(Circumstances.NONE.withPurpose(Circumstances.Purpose.WRITE))
-            .count(body, Map.of());
-    if (search.awaitsPreliminary()) {
-      throw ApiException.badRequest("the query needs another search before it");
-    }
-    return search.plan().query();
-  }
-
   private Node filter() {
     if (filter == null) {
       return Node.ALL;
     }
-    Parsed last = parsed;
-    long now = changesWithTime ? clock.millis() : 0;
-    if (last == null || last.atMillis != now) {
+    ScopeFilter last = parsed;
+    if (last == null || (last.readsClock() && last.atMillis() != clock.millis())) {
       try {
-        last = new Parsed(parse(whole.name(), whole.schema(), filter, now), now);
-        if (Nodes.mayFail(last.filter)) {
-          // Such parts run last, so the user's own could run first, and fail on others' values.
-          throw ApiException.badRequest("it has a script, or a function of a field's value");
-        }
+        last = ScopeFilter.parse(whole.name(), whole.schema(), filter, clock.millis());
       } catch (ApiException e) {
         if (!warned) { // The reason may name a hidden field, so only the log has it.
           warned = true;
@@ -151,12 +132,17 @@ public final class Fence {
       }
       parsed = last;
     }
-    return last.filter;
+    return last.matches();
   }
 
-  /** What its searches may weigh words by. */
+  /**
+   * What its searches may weigh words by. Under a filter they name no term, which may be another's.
+   */
   public TermStatistics statistics(TermStatistics ofWholeIndex) {
-    return filter == null || scope.sharedScores() ? ofWholeIndex : EVEN_WEIGHTS;
+    if (filter == null || !scope.sharedScores()) {
+      return filter == null ? ofWholeIndex : EVEN_WEIGHTS;
+    }
+    return SHARED_COUNTS.get(ofWholeIndex);
   }
 
   /** The search, with every plan in it kept to the user's listings. */

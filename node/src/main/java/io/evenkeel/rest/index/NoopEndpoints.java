@@ -70,7 +70,7 @@ public record NoopEndpoints(Indexes indexes, Coordination coordination, Tasks ta
         new Merge(
             "Force-merge indices " + OpenIndex.names(selected),
             Json.object().set("response", body).toString());
-    return RestResponse.ok(Json.object().put("task", tasks.start(merge, request.permit())));
+    return RestResponse.ok(Json.object().put("task", tasks.start(merge, request.permit()).id()));
   }
 
   private RestResponse open(RestRequest request) {

@@ -3,6 +3,7 @@ package io.evenkeel.rest.index;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Audit;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
@@ -52,6 +53,7 @@ public record Redefine(
     indexes.redefine(index, current -> begin(current, body, begun), intent, request.permit());
     RedefinitionTask task = requireNonNull(begun.get());
     if (!waits) {
+      request.audit().goesOnAs(task.id(), () -> new Audit.End(200, awaitEnd(task).response()));
       coordination.spread();
       awaitListing(task.id());
       return RestResponse.ok(Json.object().put("task", task.id()));

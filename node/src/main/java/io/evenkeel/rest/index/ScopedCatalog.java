@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Scope;
+import io.evenkeel.query.ScopeFilter;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.PlanCodec;
 import io.evenkeel.runtime.ApiException;
@@ -87,6 +88,6 @@ record ScopedCatalog(Catalog whole, Scope scope, InstantSource clock) {
   }
 
   private static byte[] meaning(String index, Schema schema, JsonNode filter) {
-    return PlanCodec.encode(Plan.of(Fence.parse(index, schema, filter, 0), 0));
+    return PlanCodec.encode(Plan.of(ScopeFilter.parse(index, schema, filter, 0).matches(), 0));
   }
 }

@@ -1,6 +1,7 @@
 package io.evenkeel.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Audit;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
@@ -98,7 +99,7 @@ public final class ByQuery implements TaskWork {
           Route.blocking(
                   kind.endpoint.substring(1),
                   Role.WRITE,
-                  http -> new ByQuery(kind, http, searcher, refresher).answer(tasks, http.permit()))
+                  http -> new ByQuery(kind, http, searcher, refresher).answer(tasks, http))
               .auditedWithBody()
               .params(ByQueryRequest.PARAMETERS)
               .body(SearchParser.MAX_BODY_BYTES);
@@ -182,12 +183,19 @@ public final class ByQuery implements TaskWork {
     }
   }
 
-  private RestResponse answer(Tasks tasks, Permit asker) {
+  private RestResponse answer(Tasks tasks, RestRequest http) {
     if (waitedFor) {
       tasks.run(this);
       return tally.response();
     }
-    return RestResponse.ok(Json.object().put("task", tasks.start(this, asker)));
+    Tasks.Started task = tasks.start(this, http.permit());
+    http.audit().goesOnAs(task.id(), () -> awaitEnd(task));
+    return RestResponse.ok(Json.object().put("task", task.id()));
+  }
+
+  private Audit.End awaitEnd(Tasks.Started task) {
+    task.ended().join();
+    return new Audit.End(tally.response().status(), tally.progress());
   }
 
   @Override

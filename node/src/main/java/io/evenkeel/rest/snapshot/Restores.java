@@ -13,6 +13,7 @@ import io.evenkeel.backup.Restoring;
 import io.evenkeel.backup.SnapshotParts;
 import io.evenkeel.backup.StoredState;
 import io.evenkeel.backup.Turn;
+import io.evenkeel.http.Audit;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
@@ -168,6 +169,9 @@ record Restores(
     if (created.size() < plans.size()) {
       throw refusal(job, ABANDONED);
     }
+    if (!waits) {
+      request.audit().goesOnAs(job.id(), () -> awaitEnd(job, created));
+    }
     ObjectNode reply = waits ? await(job, created, client) : accepted(job, created);
     nameGivenUp(found.returns(), reply);
     if (!leftOut.isEmpty()) {
@@ -281,9 +285,27 @@ record Restores(
     List<IndexInfo> unfinished = restored.of(job.id());
     if (!unfinished.isEmpty()) {
       restored.delete(job.id(), client);
-      throw refusal(
-          job, requireNonNullElse(RestoreNote.of(unfinished.getFirst()).failure(), ABANDONED));
+      throw failure(job, unfinished);
     }
+    return result(job, created);
+  }
+
+  /** Unlike {@link #await}, it leaves a failed restore's indexes for the client to find. */
+  private Audit.End awaitEnd(RepositoryJob job, List<OpenIndex> created) {
+    parts.jobs().await(job, Permit.ALWAYS);
+    List<IndexInfo> unfinished = restored.of(job.id());
+    if (!unfinished.isEmpty()) {
+      throw failure(job, unfinished);
+    }
+    return new Audit.End(200, result(job, created));
+  }
+
+  private static ApiException failure(RepositoryJob job, List<IndexInfo> unfinished) {
+    return refusal(
+        job, requireNonNullElse(RestoreNote.of(unfinished.getFirst()).failure(), ABANDONED));
+  }
+
+  private ObjectNode result(RepositoryJob job, List<OpenIndex> created) {
     ObjectNode result = Json.object().put("snapshot", job.snapshot().name());
     nameMoment(created, result);
     ArrayNode names = result.putArray("indices");

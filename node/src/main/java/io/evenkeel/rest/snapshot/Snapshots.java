@@ -8,6 +8,7 @@ import io.evenkeel.backup.Branching;
 import io.evenkeel.backup.RepositoryJob;
 import io.evenkeel.backup.SnapshotParts;
 import io.evenkeel.backup.Turn;
+import io.evenkeel.http.Audit;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
@@ -19,6 +20,7 @@ import io.evenkeel.rest.index.IndexNames;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lists;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Damage;
@@ -82,20 +84,30 @@ record Snapshots(SnapshotParts parts, Repositories repositories, Indexes indexes
       throw taken;
     }
     if (!waits) {
+      request
+          .audit()
+          .goesOnAs(
+              job.id(), () -> new Audit.End(200, await(job, repository, turn, Permit.ALWAYS)));
       return RestResponse.ok(Json.object().put("accepted", true));
     }
-    parts.jobs().await(job, request.permit());
+    return RestResponse.ok(await(job, repository, turn, request.permit()));
+  }
+
+  private ObjectNode await(RepositoryJob job, Repository repository, Turn turn, Permit client) {
+    parts.jobs().await(job, client);
     Archive.Snapshot snapshot =
-        archive.find(job.snapshot()).orElseThrow(() -> repository.missingSnapshot(name));
+        parts
+            .archive(repository)
+            .find(job.snapshot())
+            .orElseThrow(() -> repository.missingSnapshot(job.snapshot().name()));
     if (snapshot.problem() != null) {
       // A failure that the repository could not take is known only to the turn.
       String why = snapshot.end() == null ? ". " + turn.progress().trouble() : "";
       throw new ApiException(
           500, "snapshot_exception", job.label() + " " + snapshot.problem() + why);
     }
-    return RestResponse.ok(
-        Json.object()
-            .set("snapshot", new SnapshotView(snapshot, null, parts.time().millis()).info()));
+    return Json.object()
+        .set("snapshot", new SnapshotView(snapshot, null, parts.time().millis()).info());
   }
 
   private Archive.Start plan(ObjectNode body, Archive archive) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -90,6 +91,35 @@ class ScopedWritesTest extends TwoEmployers {
           assertThat(send(0, acme, delete.formatted("a9")).get().status()).isEqualTo(404);
           assertThat(ok(acme, "PUT /mixed/_doc/a9 {'employer': 'acme'}").path("_version").asInt())
               .isEqualTo(100);
+        });
+  }
+
+  @Test
+  void noUserLeavesAnIdWithoutRoomForAnothersWrites() {
+    Caller birch = user("{'term': {'employer': 'birch'}}", List.of(), "mixed");
+    String version = "/mixed/_doc/gone?version_type=external&version=";
+    play(
+        () -> {
+          refused(ACME, "DELETE " + version + Long.MAX_VALUE);
+          refused(ACME, "PUT " + version + Long.MAX_VALUE + " {'employer': 'acme'}");
+          assertThat(send(0, ACME, "DELETE " + version + (1L << 62)).get().status()).isEqualTo(404);
+
+          ok(birch, "PUT /mixed/_doc/gone {'employer': 'birch'}");
+          ok(birch, "POST /mixed/_update/gone {'doc': {'bid': 1}}");
+        });
+  }
+
+  @Test
+  @KnownBug(value = "scoped-users-share-free-ids", failsAt = "the owner's write")
+  void aUsersDeleteOfAFreeIdDoesNotOutrankAnothersFeed() {
+    Caller birch = user("{'term': {'employer': 'birch'}}", List.of(), "mixed");
+    String version = "/mixed/_doc/gone?version_type=external&version=";
+    play(
+        () -> {
+          var _ = send(0, ACME, "DELETE " + version + 99).get();
+          assertThat(send(0, birch, "PUT " + version + "7 {'employer': 'birch'}").get().status())
+              .as("the owner's write")
+              .isEqualTo(201);
         });
   }
 
