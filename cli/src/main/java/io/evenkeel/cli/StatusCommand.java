@@ -106,7 +106,11 @@ final class StatusCommand implements Runnable {
     long served =
         status.path("servers").valueStream().mapToLong(s -> s.path("listings").asLong()).sum();
     long silent =
-        status.path("servers").valueStream().filter(s -> !s.hasNonNull("listings")).count();
+        status
+            .path("servers")
+            .valueStream()
+            .filter(s -> !s.hasNonNull("listings") && !s.path("retired").asBoolean())
+            .count();
     String index = Terminal.plain(status.get("index").asText(), 255);
     if (silent > 0) {
       return "%s; the number of listings is unknown (no count from %,d of %,d servers)"

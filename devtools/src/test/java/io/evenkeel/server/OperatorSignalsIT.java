@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.net.FreeAddresses;
 import io.evenkeel.runtime.Wait;
+import io.evenkeel.testing.Launcher;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.NodeFolder;
@@ -44,24 +45,40 @@ class OperatorSignalsIT {
   }
 
   @Test
-  void healthIsYellowUntilADeadServerIsReplacedAndThenItIsRetiredAndNotLost() {
+  void aFrozenServerIsReplacedAndRetiredAndDeclaredLostAndThenJoinsAgainByItself() {
     try (TestCluster cluster = TestCluster.start(4, 1)) {
-      killAndAwaitDown(cluster, "server-3");
+      load(cluster, 2);
+      assertThat(cluster.send("POST", "/_evenkeel/lost/server-3", "").text())
+          .contains("is running");
+      cluster.local().node("server-3").pause();
+
+      assertThat(
+              Wait.until(
+                  LONG.multipliedBy(2),
+                  () -> health(cluster).toString().contains("Retired: server-3")))
+          .isTrue();
       assertThat(health(cluster).path("status").asText()).isEqualTo("yellow");
-
-      cluster.local().awaitHealth("green", LONG.multipliedBy(2));
-
       assertThat(copies(cluster)).isEqualTo(3);
-      assertThat(cluster.send("GET", "/_evenkeel/status", "").json().path("servers"))
+      assertThat(servers(cluster))
           .filteredOn(server -> server.path("retired").asBoolean())
           .map(server -> server.path("name").asText() + " " + server.path("state").asText())
           .containsExactly("server-3 down");
+      assertThat(Launcher.succeed("status", "--url", cluster.url())).contains("the servers serve");
       assertThat(cluster.send("GET", "/metrics", "").text())
           .contains("\nevenkeel_worst_word_ratio ", "\nevenkeel_listings ");
 
-      cluster.send("POST", "/_evenkeel/lost/server-3", "").orThrow();
+      cluster.local().awaitHealth("green", LONG);
+      assertThat(servers(cluster)).hasSize(3);
+
+      cluster.local().node("server-3").resume();
+      assertThat(Wait.until(LONG, () -> servers(cluster).size() == 4)).isTrue();
       cluster.local().awaitRecovery(LONG);
+      assertThat(health(cluster).path("problems")).isEmpty();
     }
+  }
+
+  private static JsonNode servers(TestCluster cluster) {
+    return cluster.send("GET", "/_evenkeel/status", "").json().path("servers");
   }
 
   @Test

@@ -115,7 +115,7 @@ public record Health(
     return of(map, 0).withFilling(map).status() == Status.GREEN;
   }
 
-  /** The servers that are down, and that no group needs any more. Each may yet return. */
+  /** The servers that are down, and that no group needs any more. See {@link Retirement}. */
   public static List<Integer> retired(ClusterMap map) {
     return servers(map, State.DOWN).stream().filter(id -> map.groupsOf(id).isEmpty()).toList();
   }
@@ -125,8 +125,15 @@ public record Health(
     return servers(map, State.DOWN).stream().filter(id -> !retired.contains(id)).toList();
   }
 
-  /** This health, but no better than yellow while a server is down and is not retired. */
+  /** This health, but no better than yellow while a server is down. */
   public Health withDownServers(ClusterMap map) {
+    List<Integer> retired = retired(map);
+    if (!retired.isEmpty()) {
+      return with(
+          Status.YELLOW,
+          "Retired: %s. Each is declared lost once every group has been whole for %d s. Until then the feature level cannot rise, and coordinators that restart can change no index."
+              .formatted(names(map, retired), Retirement.LENGTH.toSeconds()));
+    }
     return status == Status.GREEN && !missed(map).isEmpty()
         ? new Health(
             Status.YELLOW, problems, groups, wholeGroups, unwritableGroups, unreadableGroups)

@@ -140,7 +140,7 @@ public final class Registration {
         complain("It holds listings, and is waiting for coordinators that have their map");
       }
     } else if (id >= 0 && map.server(id).state() == ServerInfo.State.GONE) {
-      complain("It was drained or declared lost, and can be stopped");
+      complain("It was drained or declared lost, and serves nothing");
     } else if (id >= 0 && map.server(id).live() && map.server(id).bootId() != self.bootId()) {
       complain(
           "It stands idle while another server runs under its name, at "

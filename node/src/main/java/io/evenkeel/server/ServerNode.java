@@ -197,15 +197,19 @@ public final class ServerNode implements AutoCloseable {
 
   private void watchForLoss(Replica self) {
     var gone = new AtomicBoolean();
+    var drained = new AtomicBoolean();
     maps.subscribe(
         Runnable::run,
         map -> {
           ServerInfo entry = map.server(self.server());
+          if (entry.state() == ServerInfo.State.DRAINING) {
+            drained.set(true);
+          }
           if (entry.state() != ServerInfo.State.GONE || gone.getAndSet(true)) {
             return;
           }
           if (entry.bootId() == self.bootId()) {
-            Thread.ofPlatform().name("leftovers").daemon().start(this::rejoinIfNeeded);
+            Thread.ofPlatform().name("leftovers").daemon().start(() -> rejoin(drained.get()));
           } else {
             // An old map gave this run a number that had been given up. The next run gets another.
             fail(new StoreException("it was drained or declared lost before it started", null));
@@ -213,19 +217,24 @@ public final class ServerNode implements AutoCloseable {
         });
   }
 
-  /** Nobody asks a server that is gone, so health could not tell of what it has set aside. */
-  private void rejoinIfNeeded() {
+  /**
+   * Ends this run, so that the next joins as a new server. A drained one stays out unless it has
+   * set something aside: nobody asks a server that is gone, so health could not tell of that.
+   */
+  private void rejoin(boolean drained) {
     try (var old = new OldCopies(node.data(), cluster.clusterId(), node.name(), this::scan)) {
       var leftovers =
           new Leftovers(store, node.data(), node.name(), this::scan, Trust.ONLY_IF_NEWER);
       while (!closed && !leftovers.foundAny()) {
-        var _ = leftovers.compare(maps.current());
+        if (leftovers.compare(maps.current()) && !drained) {
+          break;
+        }
         Platform.parkNanos(COMPARISON_PAUSE.toNanos());
       }
       if (leftovers.trust() == Trust.NONE && !closed) {
         old.keepAsFork(store);
       }
-      fail(new StoreException("it was declared lost, and has writes that the cluster lacks", null));
+      fail(new StoreException("it was declared lost, and joins again as a new server", null));
     } catch (StoreException e) {
       fail(e);
     }

@@ -82,13 +82,16 @@ class HealthTest {
   }
 
   @Test
-  void aDeadServerIsRetiredOnceNoGroupNeedsItAndHealthIsThenGreen() {
+  void aDeadServerIsRetiredOnceNoGroupNeedsItAndHealthSaysWhatItHoldsUp() {
     var state = new MapState(3, MapState.Snapshot.of(layOut(4, List.of(0, 1, 2))));
     state.apply(List.of(new Command.MarkServer(state.map().server(3).replica(), false)));
     ClusterMap whole = state.map();
     Health health = Health.of(whole, 4).withDownServers(whole).withFilling(whole).withZones(whole);
-    assertThat(health.status()).isEqualTo(Status.GREEN);
-    assertThat(health.problems()).isEmpty();
+    assertThat(health.status()).isEqualTo(Status.YELLOW);
+    assertThat(health.problems())
+        .singleElement()
+        .asString()
+        .contains("Retired: server-3", "feature level");
 
     state.apply(List.of(new Command.MarkServer(state.map().server(2).replica(), false)));
     assertThat(Health.retired(state.map())).containsExactly(3);

@@ -1,0 +1,77 @@
+package io.evenkeel.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Health;
+import io.evenkeel.map.Retirement;
+import io.evenkeel.map.ServerInfo;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A fourth server has died, and no group needs it. */
+class RetirementTest extends RestorableCluster {
+  private static final int DEAD = 3;
+
+  @BeforeEach
+  void retireAServer() {
+    Rig.Follower fourth = rig.server(DEAD);
+    rig.await("its registration", () -> rig.leadersMap().servers().size() > DEAD);
+    fourth.node().crash(false);
+    rig.await("its retirement", () -> Health.retired(rig.leadersMap()).contains(DEAD));
+  }
+
+  @Test
+  void itIsDeclaredLostAfterTheStatedTime() {
+    rig.world.runFor(Retirement.LENGTH.minusSeconds(2));
+    assertThat(state()).isEqualTo(ServerInfo.State.DOWN);
+
+    rig.world.runFor(Duration.ofSeconds(4));
+    assertThat(state()).isEqualTo(ServerInfo.State.GONE);
+  }
+
+  @Test
+  void coordinatorsThatRestartBeforeThatDoNotWaitForItForEver() {
+    restartCoordinators();
+    rig.world.runFor(Retirement.LENGTH.plus(LONG));
+
+    create("next");
+  }
+
+  @Test
+  void theyKeepItWhileAnotherServerMayKnowOfItsReturn() {
+    rig.world.isolate(servers.getLast().node().self());
+    restartCoordinators();
+    rig.world.runFor(Retirement.LENGTH.plus(LONG));
+
+    assertThat(state()).isEqualTo(ServerInfo.State.DOWN);
+  }
+
+  @Test
+  void itIsKeptWhileAGroupLacksACopy() {
+    ClusterMap map = rig.leadersMap();
+    var group = map.group(0);
+    apply(
+        new Command.ChangeGroup(
+            0,
+            group.epoch(),
+            group.leader(),
+            group.inSync().stream().filter(each -> each.server() == group.leader()).toList(),
+            false));
+    rig.world.runFor(Retirement.LENGTH.plus(LONG));
+
+    assertThat(state()).isEqualTo(ServerInfo.State.DOWN);
+  }
+
+  private void restartCoordinators() {
+    List<byte[]> stores = stores();
+    THREE.forEach(i -> restart(i, stores.get(i)));
+  }
+
+  private ServerInfo.State state() {
+    return rig.leadersMap().server(DEAD).state();
+  }
+}
