@@ -29,7 +29,7 @@ A dictionary saves 26% on the benchmark and 36% to 55% on adverts, and reads are
 
 `Source` keeps its compressed bytes, so a server compresses once for the log, its second copy and the listing's row. A row has the JSON's checksum, so a restart compares the search index with the store and decompresses nothing. The checksum is checked at each read, so a wrong dictionary can give no wrong listing.
 
-Dictionaries are never deleted, since logs, pins and spares may need them after their index has gone. They stay few because a new one must save 5%.
+At first dictionaries were never deleted, since logs, pins and spares may need them after their index has gone. [They now are](shedding-dictionaries.md).
 
 One bad byte in a dictionary would cost a whole store. So it is stored three times, in both tables, in pieces of 1 KB that each have a checksum. We first meant to use files beside the store, but rows are already scrubbed, checkpointed, rescued and counted against a full disk.
 

@@ -6,6 +6,7 @@ import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Registration;
@@ -290,6 +291,11 @@ public final class ServerNode implements AutoCloseable {
               closers.push(watcher::close);
               replication.watchExitWith(watcher);
             });
+    maps.subscribe(
+        Runnable::run,
+        map ->
+            store.shedder.follow(
+                map.featureLevel(), IndexInfo.mappingVersions(map.indexes()).keySet()));
     wiring.start();
     closers.push(() -> replication.stop().completeOnTimeout(null, 2, TimeUnit.SECONDS).join());
     LOG.info("{} has joined the cluster as server {}", node.name(), self.server());

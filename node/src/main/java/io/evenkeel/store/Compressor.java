@@ -15,14 +15,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes and decodes one store's listings and entries, with their sources compressed.
  *
- * <p>A dictionary belongs to its store. It is durable there before any row needs it, is never
- * deleted, and never leaves: all that is sent, copied or backed up has the JSON. Thread-safe.
+ * <p>A dictionary belongs to its store and to one index. It is durable there before any row needs
+ * it, is {@linkplain DictionaryShedder deleted} once none does, and never leaves: all that is sent,
+ * copied or backed up has the JSON. Thread-safe.
  */
 public final class Compressor {
   /** Told of each source that has been compressed. */
   interface Listener {
     void compressed(long indexId, int jsonBytes);
   }
+
+  /**
+   * Below this feature level a store may go back to 0.3.0, which gives any index any dictionary.
+   */
+  static final int OWNED_DICTIONARIES_LEVEL = 18;
 
   /** Below this, waking another thread costs more than it saves. */
   private static final long WORTH_HELP_BYTES = 32 << 10;
@@ -32,13 +38,14 @@ public final class Compressor {
   private final NavigableMap<Integer, ZstdDictionary> byNumber =
       new ConcurrentSkipListMap<>(Map.of(0, ZstdDictionary.NONE));
 
-  /** An index that has had no choice made in this run takes the newest. */
+  /** The newest of each index. */
   private final Map<Long, ZstdDictionary> byIndex = new ConcurrentHashMap<>();
 
   /** Of the listings whose entries are prepared, and that the disk's thread has yet to come to. */
   private final AtomicLong preparedBytes = new AtomicLong();
 
   private volatile boolean on;
+  private volatile boolean keepsToOwn;
 
   /** Whether it decompresses each source that it reads, so that no bad one gets into its store. */
   private boolean checksAtOnce;
@@ -77,19 +84,46 @@ public final class Compressor {
   /** Call it once the dictionary is durable. */
   void add(ZstdDictionary dictionary) {
     byNumber.put(dictionary.number(), dictionary);
+    byIndex.merge(
+        dictionary.indexId(),
+        dictionary,
+        (one, other) -> one.number() > other.number() ? one : other);
   }
 
-  void choose(long indexId, ZstdDictionary dictionary) {
-    byIndex.put(indexId, dictionary);
+  /** From now on, an index with no dictionary of its own has none. */
+  void keepToOwnDictionaries() {
+    keepsToOwn = true;
   }
 
-  List<ZstdDictionary> newestFirst() {
-    return List.copyOf(byNumber.reversed().values());
+  boolean keepsToOwn() {
+    return keepsToOwn;
+  }
+
+  List<ZstdDictionary> stored() {
+    return byNumber.values().stream().filter(ZstdDictionary::isStored).toList();
   }
 
   ZstdDictionary dictionaryOf(long indexId) {
-    ZstdDictionary chosen = byIndex.get(indexId);
-    return chosen != null ? chosen : byNumber.lastEntry().getValue();
+    ZstdDictionary own = byIndex.get(indexId);
+    ZstdDictionary newest = own != null || keepsToOwn ? own : byIndex.get(ZstdDictionary.NO_INDEX);
+    return newest == null || newest.isRetired() ? ZstdDictionary.NONE : newest;
+  }
+
+  /** The row of an entry or a listing, compressed anew if it needs a retired dictionary. */
+  byte[] renewed(byte[] row, boolean ofEntry) {
+    if (!isCompressed(row)) {
+      return row;
+    } else if (ofEntry) {
+      Entry entry = entryIn(row);
+      return entry.written().stream().anyMatch(Compressor::needsRetired) ? encode(entry) : row;
+    }
+    Listing listing = listingIn(row);
+    return needsRetired(listing) ? encode(listing) : row;
+  }
+
+  private static boolean needsRetired(Listing listing) {
+    Source source = listing.json();
+    return source != null && source.needsRetiredDictionary();
   }
 
   Compressed compress(byte[] json, long indexId) {

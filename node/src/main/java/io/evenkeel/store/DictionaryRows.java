@@ -20,7 +20,10 @@ public final class DictionaryRows {
   private static final List<Disk.Table> COPIES =
       List.of(Disk.Table.LOG, Disk.Table.RECORDS, Disk.Table.RECORDS);
 
-  private record Name(int number, long checksum) {}
+  /** The keys that 0.3.0 wrote end here. */
+  private static final int BYTES_BEFORE_INDEX = Keys.dictionary(0, 0, 0, 0).length;
+
+  private record Name(int number, long checksum, long indexId) {}
 
   private final Map<Name, SortedMap<Long, byte[]>> pieces = new HashMap<>();
 
@@ -33,15 +36,34 @@ public final class DictionaryRows {
         steps.add(
             new Disk.Step.Put(
                 COPIES.get(copy),
-                Keys.dictionary(copy, dictionary.number(), checksum, at),
+                Keys.dictionary(copy, dictionary.number(), checksum, at, dictionary.indexId()),
                 Arrays.copyOfRange(content, at, Math.min(content.length, at + PIECE_BYTES))));
       }
     }
     return steps;
   }
 
+  /**
+   * An empty piece stays, so that the number is not given again: a rescue can find both
+   * dictionaries in the files.
+   */
+  static List<Disk.Step> stepsToDelete(ZstdDictionary dictionary) {
+    int number = dictionary.number();
+    var steps = new ArrayList<Disk.Step>();
+    for (int copy = 0; copy < COPIES.size(); copy++) {
+      steps.add(
+          new Disk.Step.DeleteRange(
+              COPIES.get(copy), Keys.dictionary(copy, number), Keys.dictionary(copy, number + 1)));
+    }
+    long ofNoContent = ~Hashes.of(new byte[0], 0, 0);
+    steps.add(
+        new Disk.Step.Put(
+            COPIES.getFirst(), Keys.dictionary(0, number, ofNoContent, 0), new byte[0]));
+    return steps;
+  }
+
   /** Reads the first copy of each. The scrub checks all three. */
-  static List<ZstdDictionary> in(Disk disk) {
+  static DictionaryRows in(Disk disk) {
     var found = new DictionaryRows();
     try (Disk.Cursor rows =
         disk.cursor(COPIES.getFirst(), Keys.dictionary(0), Keys.dictionary(1))) {
@@ -49,7 +71,7 @@ public final class DictionaryRows {
         found.offer(row);
       }
     }
-    return found.whole();
+    return found;
   }
 
   /** Keeps the row if it is a piece of a dictionary, and says whether it is. */
@@ -58,11 +80,16 @@ public final class DictionaryRows {
     if (!Keys.isDictionary(key)) {
       return false;
     }
+    long indexId = key.length > BYTES_BEFORE_INDEX ? Keys.number(key, 4) : ZstdDictionary.NO_INDEX;
     pieces
         .computeIfAbsent(
-            new Name((int) Keys.number(key, 1), Keys.number(key, 2)), _ -> new TreeMap<>())
+            new Name((int) Keys.number(key, 1), Keys.number(key, 2), indexId), _ -> new TreeMap<>())
         .put(Keys.number(key, 3), row.value());
     return true;
+  }
+
+  int highestNumber() {
+    return pieces.keySet().stream().mapToInt(Name::number).max().orElse(0);
   }
 
   /** Those that lack no piece. */
@@ -74,7 +101,7 @@ public final class DictionaryRows {
           byOffset.values().forEach(joined::writeBytes);
           byte[] content = joined.toByteArray();
           if (Hashes.of(content, 0, content.length) == name.checksum) {
-            whole.add(new ZstdDictionary(name.number, content));
+            whole.add(new ZstdDictionary(name.number, name.indexId, content));
           }
         });
     return whole;

@@ -3,19 +3,17 @@ package io.evenkeel.store;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Chooses each index's dictionary as it grows, from a sample of its stored listings. A new one is
- * stored only if it clearly beats those that there are, so an index that is rebuilt every night
- * adds none. Thread-safe.
+ * Trains each index's dictionary as it grows, on {@linkplain SharedText what a sample of its
+ * listings share}. A new one is stored only if it clearly beats the last. Thread-safe.
  */
 final class DictionaryTrainer implements Compressor.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(DictionaryTrainer.class);
@@ -23,7 +21,8 @@ final class DictionaryTrainer implements Compressor.Listener {
   /**
    * Trains no dictionary. That saves about 10 us for each copy that is written, and no listing then
    * needs any row but its own. It is off because sources take 1.3 to 2.2 times the room. Turn it on
-   * if no piece of a deleted listing may stay on disk. See journal/source-compression.md.
+   * if not even what many deleted listings shared may stay while their index does. See
+   * journal/source-compression.md.
    */
   private static final boolean PLAIN_ZSTD = Boolean.getBoolean("evenkeel.plainZstd");
 
@@ -32,7 +31,6 @@ final class DictionaryTrainer implements Compressor.Listener {
   private static final int MOST_SAMPLES = 20_000;
   private static final int GROWTH_BETWEEN_CHOICES = 16;
   private static final int HELD_OUT_ONE_IN = 8;
-  private static final int MOST_COMPARED = 8;
   private static final double GOOD_RATIO = 0.8;
   private static final double WORTHWHILE_RATIO = 0.95;
 
@@ -51,11 +49,21 @@ final class DictionaryTrainer implements Compressor.Listener {
     this.store = store;
   }
 
+  /** Takes the highest number that the store has ever given. */
+  void numberAbove(int number) {
+    lastNumber.set(number);
+  }
+
+  /** Gives those of the indexes a dictionary that have none that is good. It blocks. */
+  void chooseFirst(Set<Long> indexIds) {
+    indexIds.forEach(indexId -> choose(indexId, false));
+  }
+
   @Override
   public synchronized void compressed(long indexId, int jsonBytes) {
     Growth growth = byIndex.computeIfAbsent(indexId, _ -> new Growth());
     growth.bytes += jsonBytes;
-    if (growth.bytes >= growth.dueBytes && !busy && !PLAIN_ZSTD) {
+    if (growth.bytes >= growth.dueBytes && !busy) {
       busy = true;
       store.disk().inBackground(() -> run(indexId, growth));
     }
@@ -64,7 +72,7 @@ final class DictionaryTrainer implements Compressor.Listener {
   private void run(long indexId, Growth growth) {
     boolean sampled = false;
     try {
-      sampled = !store.space().isFull() && choose(indexId, growth.dueBytes > SAMPLE_BYTES);
+      sampled = choose(indexId, growth.dueBytes > SAMPLE_BYTES);
     } catch (StoreException e) {
       LOG.debug("No dictionary is chosen for index {}", indexId, e);
     } finally {
@@ -82,6 +90,10 @@ final class DictionaryTrainer implements Compressor.Listener {
    * @param grown false for an index's first choice in this run, when any good dictionary will do
    */
   boolean choose(long indexId, boolean grown) {
+    Compressor compressor = store.compressor;
+    if (PLAIN_ZSTD || !compressor.keepsToOwn() || store.space().isFull()) {
+      return false;
+    }
     var training = new ArrayList<byte[]>();
     var heldOut = new ArrayList<byte[]>();
     for (byte[] json : sample(indexId)) {
@@ -90,30 +102,21 @@ final class DictionaryTrainer implements Compressor.Listener {
     if (training.stream().mapToLong(json -> json.length).sum() < SAMPLE_BYTES / 16) {
       return false;
     }
-    Compressor compressor = store.compressor;
-    List<ZstdDictionary> known = compressor.newestFirst();
-    ZstdDictionary best =
-        Stream.concat(
-                Stream.of(compressor.dictionaryOf(indexId), ZstdDictionary.NONE),
-                known.stream().limit(MOST_COMPARED))
-            .distinct()
-            .min(Comparator.comparingLong(each -> bytesOf(heldOut, each)))
-            .orElseThrow();
-    compressor.choose(indexId, best);
+    ZstdDictionary best = compressor.dictionaryOf(indexId);
     if (!grown && bytesOf(heldOut, best) < GOOD_RATIO * bytesOf(heldOut, ZstdDictionary.NONE)) {
       return true;
     }
-    int number = lastNumber.updateAndGet(last -> Math.max(last, known.getFirst().number()) + 1);
-    ZstdDictionary fresh = ZstdDictionary.trained(number, training);
-    if (bytesOf(heldOut, fresh) < WORTHWHILE_RATIO * bytesOf(heldOut, best)) {
+    ZstdDictionary fresh =
+        ZstdDictionary.trained(lastNumber.incrementAndGet(), indexId, SharedText.of(training));
+    if (fresh.isStored() && bytesOf(heldOut, fresh) < WORTHWHILE_RATIO * bytesOf(heldOut, best)) {
       store
           .disk()
           .writeAndSync(
               DictionaryRows.stepsToStore(fresh),
               () -> {
                 compressor.add(fresh);
-                compressor.choose(indexId, fresh);
                 store.disk().wroteInBulk();
+                store.shedder.review(); // Its index may have gone meanwhile.
               });
     }
     return true;

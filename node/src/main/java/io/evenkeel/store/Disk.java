@@ -3,9 +3,11 @@ package io.evenkeel.store;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DurableFiles;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,18 @@ public interface Disk extends AutoCloseable {
 
   /** One step of a batch. */
   sealed interface Step {
+    /** Whether it writes or deletes that key. */
+    default boolean touches(Table in, byte[] key) {
+      return switch (this) {
+        case Put put -> put.table == in && Arrays.equals(put.key, key);
+        case Delete delete -> delete.table == in && Arrays.equals(delete.key, key);
+        case DeleteRange range ->
+            range.table == in
+                && Arrays.compareUnsigned(range.from, key) <= 0
+                && Arrays.compareUnsigned(key, range.to) < 0;
+      };
+    }
+
     record Put(Table table, byte[] key, byte[] value) implements Step {}
 
     record Delete(Table table, byte[] key) implements Step {}
@@ -95,8 +109,14 @@ public interface Disk extends AutoCloseable {
   /** Notes that records of about that size are being replaced or deleted, one by one. */
   default void replaced(long bytes) {}
 
-  /** Runs a task that may block, and that only saves room. A simulated disk drops it. */
+  /** Runs a task that may block, and that no request waits for. A simulated disk drops it. */
   default void inBackground(Runnable task) {}
+
+  /**
+   * From now on, writes what that makes of each batch, in their order and on the disk's thread. It
+   * is for {@linkplain #inBackground background tasks}, so a simulated disk has no use for it.
+   */
+  default void screen(UnaryOperator<List<Step>> screen) {}
 
   /** Runs a task that only takes work off the disk's thread, unless the cores are few. */
   default void ifCoresAreSpare(Runnable task) {}

@@ -44,6 +44,7 @@ public final class EntryHistory {
 
   private static final int LINK_ROW = 0;
   private static final int ENTRY_ROW = 1;
+  private static final int KEY_BYTES = Keys.history(0, 0, 0, 0, 0, ENTRY_ROW).length;
 
   /** An entry's own marks, and the point and marks of the one before it. */
   record EntryLink(Marks marks, LogPoint previous, Marks previousMarks) {}
@@ -248,6 +249,12 @@ public final class EntryHistory {
         : List.of(
             new Disk.Row(Keys.followedBy(kept.key, LINK_ROW), LINK.encode(kept.link)),
             new Disk.Row(key, RecordStore.ENTRY.encode(entry)));
+  }
+
+  /** Whether a row of the log's table with that key holds an entry, of a log or of the history. */
+  static boolean hasEntry(byte[] key) {
+    return Keys.isEntry(key)
+        || (Keys.isHistory(key) && key.length == KEY_BYTES && key[KEY_BYTES - 1] == ENTRY_ROW);
   }
 
   /** Keeps those rows of a copy that are {@link #unshipped} entries, and returns the others. */

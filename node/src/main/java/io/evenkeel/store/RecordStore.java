@@ -58,6 +58,8 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   public final FileNotes fileNotes = new FileNotes(this);
 
+  public final DictionaryShedder shedder = new DictionaryShedder(this);
+
   final DictionaryTrainer trainer = new DictionaryTrainer(this);
   final Compressor compressor;
 
@@ -134,7 +136,9 @@ public final class RecordStore implements RecordReader, AutoCloseable {
       throw refusal("belongs to cluster " + owner + ", not to " + clusterId);
     }
     if (format == FORMAT) {
-      DictionaryRows.in(disk).forEach(compressor::add);
+      DictionaryRows dictionaries = DictionaryRows.in(disk);
+      dictionaries.whole().forEach(compressor::add);
+      trainer.numberAbove(dictionaries.highestNumber());
       stampedNewest.set(true);
       compressor.turnOn();
     } else if (Migration.COMPATIBLE.contains(format)) {

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -135,6 +136,11 @@ public final class RocksDisk implements Disk {
   @Override
   public void submit(Supplier<List<Step>> batch, boolean sync, Runnable done) {
     writer.add(batch, sync, done);
+  }
+
+  @Override
+  public void screen(UnaryOperator<List<Step>> screen) {
+    writer.screen = screen;
   }
 
   @Override

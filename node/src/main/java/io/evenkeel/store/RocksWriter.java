@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -45,6 +46,9 @@ final class RocksWriter implements AutoCloseable {
   private final WriteOptions unsynced = new WriteOptions();
   private final Workers threads = new Workers("store", 2, Duration.ofMinutes(1));
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+  /** See {@link Disk#screen}. */
+  volatile UnaryOperator<List<Disk.Step>> screen = UnaryOperator.identity();
 
   // Guarded by this. While jobs wait to be written or synced, a thread has that duty.
   private List<Job> toWrite = new ArrayList<>();
@@ -149,7 +153,7 @@ final class RocksWriter implements AutoCloseable {
     try {
       long droppedBytes = 0;
       for (Job job : jobs) {
-        for (Disk.Step step : job.steps.get()) {
+        for (Disk.Step step : screen.apply(job.steps.get())) {
           add(step);
           if (step instanceof Disk.Step.DeleteRange range && range.table() == Disk.Table.RECORDS) {
             droppedBytes += janitor.bytesIn(range.from(), range.to());

@@ -59,10 +59,17 @@ public final class Source implements LazyBytes {
     return known == null ? length : known.bytes().length;
   }
 
+  boolean needsRetiredDictionary() {
+    Compressed known = compressed;
+    return known != null && known.dictionary().isRetired();
+  }
+
   /** Its bytes in that compressor's store. A second caller waits for the first one's. */
   synchronized byte[] compressedBy(Compressor compressor, long indexId) {
     Compressed known = compressed;
-    if (known == null || !known.compressor().equals(compressor)) {
+    if (known == null
+        || !known.compressor().equals(compressor)
+        || !known.dictionary().serves(indexId)) {
       known = compressor.compress(bytes(), indexId);
       compressed = known;
     }

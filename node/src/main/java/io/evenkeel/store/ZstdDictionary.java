@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Compresses and decompresses with one dictionary of a store, or with none. Thread-safe. */
 final class ZstdDictionary {
-  static final ZstdDictionary NONE = new ZstdDictionary(0, new byte[0]);
+  /** Stands for the index of a dictionary that 0.3.0 trained, which any index may use. */
+  static final long NO_INDEX = -1;
+
+  static final ZstdDictionary NONE = new ZstdDictionary(0, NO_INDEX, new byte[0]);
 
   /** The figures behind these three are in journal/source-compression.md. */
   private static final int MOST_BYTES = 110 << 10;
@@ -29,25 +32,29 @@ final class ZstdDictionary {
   private static final Deque<ZstdDecompressCtx> READERS = new ConcurrentLinkedDeque<>();
 
   private final int number;
+  private final long indexId;
   private final byte[] content;
+  private volatile boolean retired;
+  private volatile boolean deleted;
 
   // Made on first use, since most of a store's dictionaries are only read, or not even that.
   private @Nullable ZstdDictCompress forWriting;
   private @Nullable ZstdDictDecompress forReading;
 
-  ZstdDictionary(int number, byte[] content) {
+  ZstdDictionary(int number, long indexId, byte[] content) {
     this.number = number;
+    this.indexId = indexId;
     this.content = content;
   }
 
   /** It gives {@link #NONE} if the samples are too few or too short to learn from. */
-  static ZstdDictionary trained(int number, List<byte[]> samples) {
+  static ZstdDictionary trained(int number, long indexId, List<byte[]> samples) {
     byte[] content = new byte[MOST_BYTES];
     try {
       long length = Zstd.trainFromBuffer(samples.toArray(byte[][]::new), content);
       return Zstd.isError(length)
           ? NONE
-          : new ZstdDictionary(number, Arrays.copyOf(content, (int) length));
+          : new ZstdDictionary(number, indexId, Arrays.copyOf(content, (int) length));
     } catch (ZstdException _) {
       return NONE;
     }
@@ -55,6 +62,35 @@ final class ZstdDictionary {
 
   int number() {
     return number;
+  }
+
+  long indexId() {
+    return indexId;
+  }
+
+  /** See {@link DictionaryShedder}. */
+  void retire() {
+    retired = true;
+  }
+
+  boolean isRetired() {
+    return retired;
+  }
+
+  /** Notes that the store has it no more, and lets go of its native memory. */
+  synchronized void deleted() {
+    deleted = true;
+    forWriting = null;
+    forReading = null;
+  }
+
+  boolean isStored() {
+    return number != NONE.number && !deleted;
+  }
+
+  /** Whether a new row of that index may need it. */
+  boolean serves(long index) {
+    return !retired && (indexId == NO_INDEX || indexId == index);
   }
 
   byte[] content() {

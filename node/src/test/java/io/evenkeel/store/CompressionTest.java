@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,6 +51,7 @@ class CompressionTest {
   private RecordStore openAt(String name, int level) {
     RecordStore store = open(name);
     store.followFeatureLevel(level);
+    store.shedder.follow(level, Set.of(INDEX));
     store.sync().join();
     return store;
   }
@@ -90,7 +92,7 @@ class CompressionTest {
   }
 
   private RecordStore withADictionary() {
-    RecordStore store = openAt("records", 17);
+    RecordStore store = openAt("records", 18);
     long without = fill(store);
     train(store);
     assertThat(fill(store)).as("bytes with a dictionary").isLessThan(without / 2);
@@ -143,7 +145,7 @@ class CompressionTest {
   void aDictionaryThatIsNoBetterIsNotStored() {
     try (RecordStore store = withADictionary()) {
       train(store);
-      assertThat(DictionaryRows.in(store.disk())).hasSize(1);
+      assertThat(DictionaryRows.in(store.disk()).whole()).hasSize(1);
     }
   }
 
@@ -235,7 +237,7 @@ class CompressionTest {
   @Test
   void aBadByteInADictionaryThatOnlyTheLogHasCostsNoListing() throws IOException {
     ZstdDictionary dictionary;
-    try (RecordStore other = openAt("other", 17)) {
+    try (RecordStore other = openAt("other", 18)) {
       fill(other);
       train(other);
       dictionary = other.compressor.dictionaryOf(INDEX);
