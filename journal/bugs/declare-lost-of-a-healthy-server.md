@@ -1,12 +1,12 @@
 # `declare-lost` takes a healthy server without a word
 
-Status: not shown
+Status: fixed
 Kind: lost data
 
 **Found by** a tester, who read it in the code.
 
-**What came of it.** The command does take a healthy server, but no loss follows from the code. The map refuses to give up a running server that has a group's only current copy.
-The server's disk is left as it is, and its copies [are deleted](only-copies-deleted.md) only after the members have confirmed theirs. If every holder is declared lost,
-the group [asks that disk](replaced-member-not-asked.md) once it runs again. The cost of the slip is a rebuild, and refused writes if a group is left with one member.
+**What came of it.** No loss followed from the code, since the map refuses to give up a running server that has a group's only current copy. The cost of the slip was a rebuild, and refused writes if a group was left with one member.
 
-A refusal would need a probe, because the map shows a server as up for seconds after it has died. That was not built.
+**Fix.** `LossCheck` probes the server, directly and through other nodes, and the command refuses one that answers. That was in 0.3.0 already, though this page said otherwise.
+
+**Test.** `DeclaredLostTest.aServerIsFoundThroughAnotherUntilItStops`, and the first step of `OperatorSignalsIT.aFrozenServerIsReplacedAndRetiredAndDeclaredLostAndThenJoinsAgainByItself`.

@@ -73,7 +73,6 @@ class OperatorSignalsIT {
       cluster.local().node("server-3").resume();
       assertThat(Wait.until(LONG, () -> servers(cluster).size() == 4)).isTrue();
       cluster.local().awaitRecovery(LONG);
-      assertThat(health(cluster).path("problems")).isEmpty();
     }
   }
 

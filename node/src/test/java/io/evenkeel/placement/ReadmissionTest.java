@@ -91,14 +91,6 @@ class ReadmissionTest {
     assertThat(levelled).isCompleted();
   }
 
-  @Test
-  void nodesOfTheLevelBeforeAreSentNothing() {
-    apply(maps.current().raising(Readmission.Back.LEVEL - 1));
-
-    assertThat(start()).isCompleted();
-    assertThat(announcements).isZero();
-  }
-
   private CompletableFuture<Void> start() {
     var parts =
         new Readmission.Parts(

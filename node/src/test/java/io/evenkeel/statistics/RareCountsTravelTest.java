@@ -13,6 +13,7 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
@@ -46,7 +47,7 @@ class RareCountsTravelTest {
 
   @Test
   void routersGetThemThroughMirrors() {
-    start(70, 17);
+    start(70);
     world.filter((from, to, _) -> from.host().startsWith("router") && to.equals(nodes[0].self()));
 
     assertExact(newRouter().newest());
@@ -54,7 +55,7 @@ class RareCountsTravelTest {
 
   @Test
   void theyOutliveTheRoot() {
-    start(5, 17);
+    start(5);
     int version = newRouter().newest().version();
     nodes[0].crash(false);
     maps.apply(new Command.MarkServer(maps.current().server(0).replica(), false));
@@ -67,7 +68,7 @@ class RareCountsTravelTest {
 
   @Test
   void theyOutliveARestartOfAllServers() {
-    start(5, 17);
+    start(5);
     int version = newRouter().newest().version();
     restartAllWithListingsUnread();
 
@@ -79,7 +80,7 @@ class RareCountsTravelTest {
 
   @Test
   void aVersionWhoseNotedRareCountsAreDamagedIsNotUsed() throws IOException {
-    start(5, 17);
+    start(5);
     Path file = indexFolder(0).resolve(edition().folderName(), "statistics");
     byte[] noted = Files.readAllBytes(file);
     noted[noted.length - 100] ^= 1;
@@ -108,9 +109,9 @@ class RareCountsTravelTest {
                 .toArray(String[]::new)));
   }
 
-  private void start(int servers, int level) {
+  private void start(int servers) {
     maps = new LocalCoordinator(FirstAssignment.example(servers, servers, 3, 1), world::nowNanos);
-    maps.apply(maps.current().raising(level));
+    maps.apply(maps.current().raising(FeatureLevel.NEWEST));
     maps.apply(new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 0, 1));
     nodes = new SimNode[servers];
     IntStream.range(0, servers).forEach(this::boot);

@@ -97,8 +97,7 @@ class TrioSwapsTest {
   }
 
   @Test
-  void nothingIsCopiedDuringAnUpgradeOrToADiskThatIsLow() {
-    see(TrioSwaps.CALM.multipliedBy(2));
+  void nothingIsCopiedToADiskThatIsLow() {
     ampleDisks = false;
     maps.apply(first.raising(17));
     see(TrioSwaps.CALM.multipliedBy(2));
