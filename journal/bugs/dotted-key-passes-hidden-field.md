@@ -7,7 +7,7 @@ Kind: security
 
 **How it showed.** With `pay.bid` hidden, an employer wrote `{"pay.": {"bid": 999}}` and led the board's sort by bid. It was also shown a bid that the board had stored under such a key.
 
-**Cause.** The fence and the source filter joined keys as they stood, into `pay..bid`. The mapping drops a key's last dots.
+**Cause.** The fence and the source filter joined keys as they stood, into `pay..bid`. The mapping drops a key's last dots. A highlight missed the fields within such a key for the same reason.
 
 **Fix.** Both take their paths from `SourceWalker`, as indexing does. See [One reading of a source's keys](../source-keys.md).
 

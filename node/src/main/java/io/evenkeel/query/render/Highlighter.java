@@ -35,7 +35,7 @@ public final class Highlighter {
   private final Map<@Nullable String, Sought> soughtByField = new HashMap<>();
 
   /** Keeps only what gives values to the targets, which is quicker than to parse the rest. */
-  private final SourceFilter sources;
+  private final List<Glob> sources;
 
   private final Map<String, Target> targets = new LinkedHashMap<>();
 
@@ -56,12 +56,11 @@ public final class Highlighter {
         add(new Glob(pattern), Fragments.parse(ParseContext.options(own, "highlight")), query);
       }
     }
-    List<Glob> paths =
+    sources =
         schema.leaves().stream()
             .filter(this::feedsATarget)
             .map(field -> new Glob(field.path(), true))
             .toList();
-    sources = new SourceFilter(!paths.isEmpty(), paths, List.of());
   }
 
   private boolean holdsATarget(Mapped.Leaf field) {
@@ -111,7 +110,7 @@ public final class Highlighter {
   /** The fragments of each field that has any. */
   public Map<String, List<String>> highlight(byte[] source) throws IOException {
     Map<String, List<String>> strings =
-        schema.sources().strings(sources.apply(source), targets::containsKey);
+        schema.sources().strings(SourceCopy.only(sources, source), targets::containsKey);
     var characters = new AtomicLong();
     LongConsumer room =
         more -> {

@@ -38,6 +38,13 @@ final class SourceCopy {
     return new SourceCopy(includes, excludes, true, source).run();
   }
 
+  /** Only the keys at those paths. */
+  static byte[] only(List<Glob> paths, byte[] source) {
+    return paths.isEmpty()
+        ? new byte[] {'{', '}'}
+        : new SourceCopy(paths, List.of(), false, source).run();
+  }
+
   /** All but the keys at those paths. */
   static byte[] without(List<Glob> paths, byte[] source) {
     return new SourceCopy(List.of(), paths, false, source).run();

@@ -164,6 +164,7 @@ public record Aliases(Indexes indexes, Coordination coordination, DocumentClient
 
   private RestResponse get(Params params, boolean exists) {
     List<String> patterns = params.names("name");
+    indexes.catalog().requireAllowed(patterns);
     ObjectNode found = Json.object();
     ObjectNode byIndex = Json.object();
     for (OpenIndex index : Inspection.select(indexes, params)) {

@@ -127,6 +127,19 @@ public final class Catalog {
     return refusals.apply(name);
   }
 
+  /** Throws the {@link #refusal} of any of these that is a name, and no pattern or exclusion. */
+  public void requireAllowed(List<String> parts) {
+    for (String part : parts) {
+      ApiException refusal =
+          part.indexOf('*') >= 0 || part.startsWith("-") || part.equals("_all") || part.isBlank()
+              ? null
+              : refusal(part);
+      if (refusal != null) {
+        throw refusal;
+      }
+    }
+  }
+
   /** Why a name stands for no index that can be used. */
   ApiException absent(String name) {
     ApiException refusal = refusal(name);

@@ -140,6 +140,7 @@ public record Discovery(Indexes indexes) {
   private RestResponse resolve(RestRequest request) {
     List<String> patterns = IndexExpression.of(request.params()).parts();
     Catalog catalog = indexes.latest().join();
+    catalog.requireAllowed(patterns);
     ObjectNode answer = Json.object();
     ArrayNode concrete = answer.putArray("indices");
     ArrayNode aliases = answer.putArray("aliases");

@@ -121,6 +121,7 @@ public record IndexExpression(
     if (!plain.isEmpty() && plain.getFirst().isWhole()) {
       return plain;
     }
+    catalog.requireAllowed(parts);
     var selected = new TreeMap<String, List<Way>>();
     for (String part : parts) {
       boolean excludes = part.startsWith("-");

@@ -155,6 +155,7 @@ public final class ByQuery implements TaskWork {
     }
     Destination destination = request.destination();
     if (destination != null) {
+      indexes.catalog().requireAllowed(List.of(destination.index()));
       target = indexes.catalog().toWrite(destination.index());
       refuseIfSource(target == null ? destination.index() : target.name());
       List<OpenIndex> written = target == null ? List.of() : List.of(target);

@@ -37,6 +37,18 @@ class HiddenFieldsTest extends TwoEmployers {
   }
 
   @Test
+  void aFieldWithinAKeyThatEndsInADotIsHighlighted() {
+    play(
+        () -> {
+          ok(Caller.LOCAL, "PUT /copy/_doc/d?refresh=true {'firm.': {'name': 'Acme'}}");
+          String search =
+              "POST /copy/_search {'query': {'match': {'firm.name': 'acme'}}, 'highlight': {'fields': {'firm.name': {}}}}";
+          assertThat(ok(Caller.LOCAL, search).at("/hits/hits/0/highlight/firm.name/0").asText())
+              .isEqualTo("<em>Acme</em>");
+        });
+  }
+
+  @Test
   void emptyElementsAreShownAndKept() {
     String listing =
         "{'employer': 'acme', 'bid': %d, 'hours': [[9], []], 'pay': [{}, {'shown': 1}]}";

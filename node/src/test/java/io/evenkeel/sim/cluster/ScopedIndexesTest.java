@@ -29,6 +29,10 @@ class ScopedIndexesTest extends TwoEmployers {
             List.of(
                     "GET /@/_search",
                     "GET /mixed,@/_count",
+                    "GET /@/_search?ignore_unavailable=true",
+                    "GET /_resolve/index/@",
+                    "GET /_alias/@",
+                    "POST /_reindex {'source': {'index': 'alone', 'query': {'match_none': {}}}, 'dest': {'index': '@'}}",
                     "GET /@/_doc/1",
                     "GET /@",
                     "GET /@/_export",
