@@ -18,6 +18,9 @@ import java.util.function.IntPredicate;
 final class HeldRoom {
   private static final int COUNTERS = 1 << 13;
 
+  /** A table with room for more words is made smaller once it is nearly empty. */
+  private static final int MOST_IDLE_CELLS = 1 << 16;
+
   private SteeredWords list = SteeredWords.NONE;
   private int[] bySlot = {0};
   private LongIntHashMap unlisted = new LongIntHashMap();
@@ -75,6 +78,9 @@ final class HeldRoom {
     } else {
       for (long word : words) {
         add(word, -1);
+      }
+      if (unlisted.keys.length > MOST_IDLE_CELLS + 16 * unlisted.size()) {
+        unlisted = new LongIntHashMap(unlisted);
       }
     }
   }

@@ -10,11 +10,15 @@ final class RecentWords {
   /** A rare word turns up this often among them by chance. */
   private static final int BY_CHANCE = 2;
 
+  /** A listing can have megabytes of words, and these changes stay however long ago they came. */
+  private static final int MOST_WORDS = 8192;
+
   private final ArrayDeque<WordChange> recent = new ArrayDeque<>();
   private SteeredWords list = SteeredWords.NONE;
   private int[] uses = new int[1];
 
-  void note(WordChange change) {
+  void note(WordChange whole) {
+    WordChange change = whole.cutTo(MOST_WORDS);
     recent.add(change);
     count(change, 1);
     if (recent.size() > RECENT) {

@@ -63,6 +63,18 @@ public final class WordChange {
     return listings > 0;
   }
 
+  /** The same with only the first so many of the words that it gains, and of those it loses. */
+  WordChange cutTo(int most) {
+    long[] more = claim.gained();
+    long[] fewer = claim.lost();
+    return Math.max(more.length, fewer.length) <= most
+        ? this
+        : new WordChange(
+            listings,
+            Arrays.copyOf(more, Math.min(most, more.length)),
+            Arrays.copyOf(fewer, Math.min(most, fewer.length)));
+  }
+
   /** Finds the words' slots in that list, unless they are known. */
   WordChange resolve(SteeredWords list) {
     if (listId != list.id()) {
