@@ -1,6 +1,7 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Detours;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.runtime.Address;

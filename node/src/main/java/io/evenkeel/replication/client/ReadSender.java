@@ -1,6 +1,7 @@
 package io.evenkeel.replication.client;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Detours;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
@@ -24,6 +25,7 @@ import io.evenkeel.runtime.HedgePolicy.Pending;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
+import io.evenkeel.runtime.PeerState;
 import io.evenkeel.runtime.WatchedClock;
 import io.evenkeel.store.Listing;
 import java.util.ArrayList;
@@ -40,7 +42,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads listings by id for every caller on a router. The ids that are waiting travel together, one
  * message to a server. An id whose message is {@linkplain HedgePolicy overdue}, or that its server
- * cannot vouch for, goes to the next member, and the first answer stands.
+ * cannot vouch for, goes to the next member, and the first answer stands. A member that is silent
+ * to this router is asked through another server, if that way is known to work.
  */
 final class ReadSender {
   private static final HedgePolicy POLICY = HedgePolicy.CONFIGURED;
@@ -89,6 +92,9 @@ final class ReadSender {
     FailureDetector.@Nullable Debt debt;
     boolean retried;
 
+    /** Whether it went by way of another server, so that its reply says nothing of the link. */
+    private boolean detoured;
+
     /** If this awaits the sequel to a reply, the places of its ids in that. */
     List<Integer> places = List.of();
 
@@ -112,6 +118,7 @@ final class ReadSender {
   private final WatchedClock watched;
   private final Network network;
   private final FailureDetector detector;
+  private final Detours detours;
   private final HedgeBudget budget;
   private final MapSource maps;
   private final ListingCache cache;
@@ -146,6 +153,7 @@ final class ReadSender {
     this.asker = asker;
     this.network = network;
     detector = calls.detector();
+    detours = new Detours(loop, calls, maps);
     budget = calls.readHedges();
     this.maps = maps;
     watched = new WatchedClock(loop);
@@ -312,8 +320,10 @@ final class ReadSender {
     sent.put(nextNumber, message);
     budget.earn(WEIGHT);
     long mostBytes = to.excerpt.likelyBytes(ids.size());
+    Address detour = detours.find(to.server);
+    message.detoured = detour != null;
     network.send(
-        map.server(to.server).address(),
+        detour != null ? detour : map.server(to.server).address(),
         new ReadIds(nextNumber++, to.indexId, to.excerpt.excerpt, ids, mostBytes, to.bulky));
   }
 
@@ -337,7 +347,7 @@ final class ReadSender {
     if (message.debt != null) {
       message.debt.settle();
     }
-    if (!message.to.bulky && !message.held()) {
+    if (!message.to.bulky && !message.held() && !message.detoured) {
       long tookNanos = Math.min(watched.nowNanos() - message.atNanos, SLOWEST_USUAL);
       usualNanos += (tookNanos - usualNanos) / MESSAGES_AVERAGED;
       own.usualNanos += (tookNanos - own.usualNanos) / MESSAGES_AVERAGED_EACH;
@@ -346,6 +356,7 @@ final class ReadSender {
       List<Lookup> held = reply.held().stream().map(message.lookups::get).toList();
       var sequel = new Sent(message.to, watched.nowNanos(), held);
       sequel.places = reply.held();
+      sequel.detoured = message.detoured;
       held.stream().filter(message::isAwaitedBy).forEach(lookup -> lookup.awaited = sequel);
       sent.put(ReadReply.sequel(reply.number()), sequel);
     }
@@ -392,7 +403,11 @@ final class ReadSender {
     ClusterMap map = maps.current();
     var lost = new ArrayList<Sent>();
     sent.values()
-        .removeIf(each -> map.server(each.to.server).address().equals(address) && lost.add(each));
+        .removeIf(
+            each ->
+                !each.detoured
+                    && map.server(each.to.server).address().equals(address)
+                    && lost.add(each));
     if (!lost.isEmpty()) {
       detector.unreachable(address);
     }
@@ -433,6 +448,7 @@ final class ReadSender {
   }
 
   private boolean hasExpired(PendingRead read, long nowNanos) {
+    read.deadline.leaveOutPause(nowNanos);
     if (read.takeProgressed()
         || (read.deadline.hasPassed(nowNanos) && awaitsItsTurn(read, nowNanos))) {
       read.deadline.renew(nowNanos);
@@ -457,20 +473,23 @@ final class ReadSender {
 
   /** A large read takes long wherever it goes, so it is given longer and makes nobody slow. */
   private void retryIfOverdue(ClusterMap map, Sent message, long now) {
-    if (message.retried && message.debt != null) {
+    if (message.retried && (message.debt != null || message.detoured)) {
       return;
     }
     int server = message.to.server;
     Address address = map.server(server).address();
     long ageNanos = (now - message.atNanos) / (message.to.bulky ? BULKY_TIMES : 1);
-    boolean plain = !message.to.bulky && !message.held();
+    boolean plain = !message.to.bulky && !message.held() && !message.detoured;
     if (plain && message.debt == null && ageNanos >= OWED_AFTER + 2 * usualNanos) {
       message.debt = detector.overdue(address);
     }
     if (message.retried
         || !(message.held()
             ? now - message.atNanos >= HELD_ALLOWANCE
-            : hedges(server, address, ageNanos))) {
+            : hedges(
+                server,
+                message.detoured ? PeerState.HEALTHY : detector.stateOf(address),
+                ageNanos))) {
       return;
     }
     List<Lookup> waiting = message.lookups.stream().filter(message::isAwaitedBy).toList();
@@ -479,7 +498,7 @@ final class ReadSender {
     waiting.forEach(lookup -> retry(map, lookup));
   }
 
-  private boolean hedges(int server, Address address, long ageNanos) {
+  private boolean hedges(int server, PeerState state, long ageNanos) {
     if (ageNanos < POLICY.eager().nanos(usualNanos, 1)) {
       return false;
     }
@@ -488,7 +507,7 @@ final class ReadSender {
         replied == null ? ageNanos : Math.min(ageNanos, loop.nowNanos() - replied.lastNanos);
     boolean stuck = ageNanos >= POLICY.stuckNanos();
     var read = new Pending(Kind.READ, 1, ageNanos, quietNanos, usualNanos, true, stuck, false);
-    Decision decision = POLICY.decide(read, detector.stateOf(address), budget.funds());
+    Decision decision = POLICY.decide(read, state, budget.funds());
     return decision == Decision.HEDGE || decision == Decision.FAIL_OVER;
   }
 

@@ -1,10 +1,9 @@
-package io.evenkeel.fanout;
+package io.evenkeel.map;
 
-import io.evenkeel.map.MapSource;
-import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DetourNetwork;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The ways to servers that are silent to this node, but answer through another server. One is used
  * only after a probe has come back by it, so that no search waits longer for a server that is dead.
  */
-final class Detours {
+public final class Detours {
   private static final Duration PROBE_PERIOD = Duration.ofMillis(250);
   private static final long TRUSTED_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int PROBES_AT_ONCE = 3;
@@ -38,14 +37,14 @@ final class Detours {
   private final MapSource maps;
   private final Map<Integer, Way> ways = new HashMap<>();
 
-  Detours(Loop loop, Calls calls, MapSource maps) {
+  public Detours(Loop loop, Calls calls, MapSource maps) {
     this.loop = loop;
     this.calls = calls;
     this.maps = maps;
   }
 
   /** An address at which a silent server has just answered, if any. It goes on looking for one. */
-  @Nullable Address find(int server) {
+  public @Nullable Address find(int server) {
     loop.requireInLoop();
     ServerInfo target = maps.current().server(server);
     if (!target.live() || !calls.detector().isDown(target.address())) {
@@ -76,11 +75,10 @@ final class Detours {
     }
   }
 
-  /** Cancelling no request does nothing, and servers of every release reply to it. */
   private void probe(Way way, Address detour) {
     var _ =
         calls
-            .call(detour, new Protocol.Cancel(0, false), Duration.ofNanos(TRUSTED_NANOS))
+            .call(detour, new FeatureLevel.AskSupported(), Duration.ofNanos(TRUSTED_NANOS))
             .thenRunAsync(
                 () -> {
                   way.detour = detour;
