@@ -32,5 +32,5 @@ A server had fifteen limits, each a fraction of the heap or a constant, and they
 A first draft let the changes that wait for the index shrink to 5 MiB. But those that do not fit make their group be read again from the store, so a large fold would have set that off in
 the middle of a load. One index's backlog now keeps its room.
 
-The budget is not a hard bound. A fold takes its room at once, and the others shrink after that. Term statistics, a search's working memory and the network's queues have limits of their own, outside it.
+The budget is not a hard bound. A fold takes its room at once, and the others shrink after that. Term statistics and the network's queues have limits of their own, outside it. [Searches](working-memory.md) report what they take beyond 2 MiB each.
 It is checked by arithmetic in `HeapBudgetTest`, and has not been driven to its limit on a real server.

@@ -107,7 +107,13 @@ final class FrameQueue {
 
   /** Call it on one of the queue's threads, which will see to it that the run is answered. */
   synchronized void begin(FrameRun run) {
+    meter.runBegan();
     open.add(run);
+  }
+
+  /** Notes that the last thread has left a run. */
+  void runEnded() {
+    meter.runEnded();
   }
 
   /** The CPU time that a plan has lately taken, or 0 before the first. */

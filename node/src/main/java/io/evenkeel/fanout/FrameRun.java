@@ -1,6 +1,8 @@
 package io.evenkeel.fanout;
 
 import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.match.SearchBudget;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerRoom;
@@ -34,9 +36,17 @@ final class FrameRun {
   /** A frame's first plans meet cold caches, so the lane's usual time counts as so many more. */
   private static final int USUAL_PLANS = 64;
 
-  /** What a run is to search, for as long as its answers are {@code wanted}. */
+  /**
+   * What a run is to search, for as long as its answers are {@code wanted}.
+   *
+   * @param brief whether a plan that proves costly fails with {@link SearchBudget#NOT_BRIEF}
+   */
   record Task(
-      ShareIndex.Snapshot snapshot, byte[] packedJobs, int owners, BooleanSupplier wanted) {}
+      ShareIndex.Snapshot snapshot,
+      byte[] packedJobs,
+      int owners,
+      BooleanSupplier wanted,
+      boolean brief) {}
 
   /**
    * @param cpuNanos that of all the threads
@@ -130,6 +140,7 @@ final class FrameRun {
         return;
       }
     }
+    queue.runEnded();
     if (failure != null) {
       giveRoomBack();
       result.completeExceptionally(failure);
@@ -209,6 +220,8 @@ final class FrameRun {
 
     private void answer(long[] piece) {
       long startCpuNanos = Platform.threadCpuNanos();
+      SearchBudget budget = Kernel.budget();
+      budget.holdTo(task.wanted, task.brief);
       try (var plans = new PlanReader(task.packedJobs, piece, task.snapshot::expect)) {
         for (long job : piece) {
           if (!task.wanted.getAsBoolean()) {
@@ -218,6 +231,8 @@ final class FrameRun {
           answerNext(plans);
           ran.add((int) job);
         }
+      } finally {
+        budget.holdTo(null, false);
       }
       cpuNanos += Platform.threadCpuNanos() - startCpuNanos;
     }
@@ -240,7 +255,9 @@ final class FrameRun {
       task.snapshot.search(plan, writer);
       writer.end();
     } catch (ApiException failure) {
-      if (!plan.equals(asked)) {
+      if (!task.wanted.getAsBoolean()) {
+        stop(null);
+      } else if (!plan.equals(asked) && !failure.type().equals(SearchBudget.NOT_BRIEF)) {
         search(asked, 1, writer);
       } else {
         writer.fail(failure);

@@ -8,6 +8,7 @@ import io.evenkeel.fanout.Protocol.AskShares;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.fanout.RecentAnswers.Answered;
 import io.evenkeel.index.Share;
+import io.evenkeel.index.match.SearchBudget;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.result.AnswerRoom;
@@ -293,8 +294,14 @@ public final class ShareServer {
     byte[] jobs = visit.known.lacking(visit.ask.frame(), shares, glossary);
     int owners = owners(shares);
     boolean covers = owners > 1 || shares.getFirst().owner() != self;
+    // A held view may be gone by the time that the search came again.
+    boolean brief =
+        !visit.ask.frame().costly()
+            && visit.ask.hold().isNone()
+            && visit.asOf.featureLevel() >= SearchBudget.BRIEF_LEVEL;
     var task =
-        new FrameRun.Task(view, jobs, owners, () -> visit.deadline.leftNanos(nowNanos()) > 0);
+        new FrameRun.Task(
+            view, jobs, owners, () -> visit.deadline.leftNanos(nowNanos()) > 0, brief);
     return FrameRun.begin(task, glossary, room, desk.queue)
         .thenApply(
             run -> {

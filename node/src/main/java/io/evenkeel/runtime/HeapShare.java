@@ -11,6 +11,8 @@ public enum HeapShare {
   ANALYZERS(5),
   LARGE_ANSWERS(16),
   LARGE_PLANS(8),
+  /** One search at a time may overdraw it. */
+  WORKING_MEMORY(16),
   KEYWORD_NOTES(16),
   ARRIVING_MESSAGES(3),
   PINNED_PLACES(10),

@@ -86,6 +86,10 @@ final class Admission {
   private long spareAtNanos;
   private long sharedAtNanos;
   private int running;
+
+  /** So many of those may be the router's own, which take no client's place. */
+  private int rehearsed;
+
   private double limit;
 
   /** How many times the usual amount is admitted in an overload. */
@@ -127,9 +131,14 @@ final class Admission {
 
   synchronized void leave(long nowNanos, boolean byTimeout) {
     reviewIfDue(nowNanos);
-    sharedAtNanos = running > 1 ? nowNanos : sharedAtNanos;
+    sharedAtNanos = running - rehearsed > 1 ? nowNanos : sharedAtNanos;
     running--;
     (byTimeout ? timedOut : answered).sinceReview++;
+  }
+
+  /** Notes that a made-up search is about to enter, or with -1 that it has left. */
+  synchronized void rehearse(int more) {
+    rehearsed += more;
   }
 
   /** Whether a search that began then, and has left, had others beside it. */
@@ -140,7 +149,8 @@ final class Admission {
   /** A router with nothing in hand sheds nothing, since only a search can bring it more credit. */
   private boolean sheds(long nowNanos, long timeoutNanos) {
     reviewIfDue(nowNanos);
-    if (running == 0 || running < Math.min(limit, limitPerSecond * timeoutNanos / 1e9)) {
+    int others = running - rehearsed;
+    if (others <= 0 || others < Math.min(limit, limitPerSecond * timeoutNanos / 1e9)) {
       return false;
     }
     offered.sinceReview++;

@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * Guesses which plans may take long. A frame is as slow as all its plans together, so those travel
- * in small frames of their own and run on other threads. A wrong guess costs only time.
+ * in small frames of their own and run on other threads. A wrong guess costs only time: a server
+ * hands back a plan that proves costly for its many matches.
  */
 public final class PlanCost {
   static final int MAX_CHEAP_HITS = 200;

@@ -8,6 +8,7 @@ import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.PeerFigures;
 import io.evenkeel.fanout.Topology;
 import io.evenkeel.index.Edition;
+import io.evenkeel.index.match.SearchBudget;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.pinned.Views;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a router's searches. Thread-safe. */
@@ -134,7 +136,13 @@ public final class SearchService {
       return CompletableFuture.failedFuture(SHED);
     }
     return Futures.attempt(
-        () -> admit(index, parse, fixed, onlyServers, view, startNanos, caller, payer));
+            () -> admit(index, parse, fixed, onlyServers, view, startNanos, caller, payer, false))
+        .exceptionallyCompose(
+            failure ->
+                Futures.cause(failure) instanceof ApiException refusal
+                        && refusal.type().equals(SearchBudget.NOT_BRIEF)
+                    ? admit(index, parse, fixed, onlyServers, view, startNanos, caller, payer, true)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** The same for a search that begins now. */
@@ -156,13 +164,14 @@ public final class SearchService {
       @Nullable HeldView view,
       long startNanos,
       Executor caller,
-      MemoryBudget.@Nullable Claim payer) {
+      MemoryBudget.@Nullable Claim payer,
+      boolean provedCostly) {
     Statistics given = fixed != null || view == null ? fixed : view.statistics();
     Statistics newest = given != null ? given : statistics.of(Edition.searched(index)).newest();
     var none = new NoStatistics();
     boolean known = fixed != null || newest.version() != 0;
     SearchRequest request = parse.apply(known ? newest : none);
-    Track track = PlanCost.isCostly(request.plan()) ? costly : cheap;
+    Track track = provedCostly || PlanCost.isCostly(request.plan()) ? costly : cheap;
     Duration timeout = requireNonNullElse(request.timeout(), FanOut.LONGEST_WAIT);
     if (!track.admission.tryEnter(track.parts.loop.nowNanos(), timeout.toNanos())) {
       return CompletableFuture.failedFuture(SHED);
@@ -200,6 +209,18 @@ public final class SearchService {
               }
             },
             caller);
+  }
+
+  /** Runs a search that this router has made up, so that no client's is shed because of it. */
+  public <T> CompletableFuture<T> rehearse(Supplier<CompletableFuture<T>> search) {
+    cheap.admission.rehearse(1);
+    costly.admission.rehearse(1);
+    return Futures.attempt(search)
+        .whenComplete(
+            (_, _) -> {
+              cheap.admission.rehearse(-1);
+              costly.admission.rehearse(-1);
+            });
   }
 
   /** About how many listings an index has, by its statistics. It searches nothing. */

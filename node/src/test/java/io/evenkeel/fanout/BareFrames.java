@@ -24,7 +24,7 @@ public final class BareFrames {
 
   /** Answers on the caller's thread. */
   public PackedAnswers answer(byte[] packed, ShareIndex.Snapshot snapshot) {
-    var task = new FrameRun.Task(snapshot, packed, 1, () -> true);
+    var task = new FrameRun.Task(snapshot, packed, 1, () -> true, false);
     return requireNonNull(queue.onThread(() -> FrameRun.begin(task, glossary, room, queue)).join())
         .answers();
   }

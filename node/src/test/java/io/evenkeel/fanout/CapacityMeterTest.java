@@ -2,6 +2,7 @@ package io.evenkeel.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,6 +22,32 @@ class CapacityMeterTest {
     work(4000);
 
     assertThat(meter.capacity()).isBetween(4000f, 5000f);
+  }
+
+  @Test
+  void timeSpentOnRefusalsSaysNothingOfTheCapacity() {
+    work(3000);
+    for (int frame = 0; frame < 100; frame++) {
+      meter.queued();
+      nowMillis += 50;
+      meter.answered(0);
+      meter.ended();
+    }
+
+    assertThat(meter.capacity()).isBetween(4900f, 5100f);
+  }
+
+  @Test
+  void timeSpentOnFramesThatAreDroppedLowersIt() {
+    work(3000);
+    meter.queued();
+    meter.runBegan();
+    nowMillis += 5000;
+    meter.runEnded();
+    meter.answered(0);
+    meter.ended();
+
+    assertThat(meter.capacity()).isLessThan(500f);
   }
 
   private void work(int millis) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerRoom;
@@ -69,6 +70,23 @@ class FrameRunTest {
         };
 
     assertInOrder(begin(LONG, firstWaitsForLast, () -> true).join(), LONG);
+  }
+
+  @Test
+  void aSearchEndsHalfWayOnceNobodyWaitsForIt() {
+    var steps = new AtomicInteger();
+    IntConsumer longSearch =
+        _ -> {
+          while (steps.incrementAndGet() < 1_000_000) {
+            Kernel.budget().spend(1);
+          }
+        };
+    var result = begin(1, longSearch, () -> steps.get() < 100_000);
+
+    finish(shifts.getFirst());
+
+    assertThat(result).isCompletedWithValue(null);
+    assertThat(steps).hasValueLessThan(200_000);
   }
 
   @Test
@@ -204,7 +222,7 @@ class FrameRunTest {
       int plans, IntConsumer onSearch, BooleanSupplier wanted) {
     byte[] jobs =
         BareFrames.pack(IntStream.range(0, plans).mapToObj(n -> Plan.of(Node.ALL, n)).toList());
-    var task = new FrameRun.Task(new Numbered(onSearch), jobs, 1, wanted);
+    var task = new FrameRun.Task(new Numbered(onSearch), jobs, 1, wanted, false);
     return queue.onThread(() -> FrameRun.begin(task, new Glossary(), AnswerRoom.ofHeap(), queue));
   }
 

@@ -189,6 +189,18 @@ class AdmissionTest {
   }
 
   @Test
+  void theRoutersOwnSearchesTakeNoClientsPlace() {
+    admission = admission(1, 0, 0);
+    admission.rehearse(64);
+    arrive(64 + 1);
+    assertThat(shed).isZero();
+
+    nowMillis++;
+    finish(1);
+    assertThat(admission.wasSharedSince(0)).isFalse();
+  }
+
+  @Test
   void oneRefusalShrinksNoPoolWhileTheServersHaveTimeToSpare() {
     admission = admission(100, 0, 0);
     for (; shed < 10; nowMillis += 20) {

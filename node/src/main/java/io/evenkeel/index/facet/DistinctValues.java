@@ -3,7 +3,6 @@ package io.evenkeel.index.facet;
 import com.carrotsearch.hppc.LongHashSet;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.evenkeel.index.match.Scratch;
-import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.result.AggPartial;
@@ -65,10 +64,9 @@ final class DistinctValues {
       return;
     }
     var seen = new BitSet(); // By a keyword's number plus one.
-    for (int from = 0; from < part.size(); from += Slots.RUN) {
+    for (int from = 0, step = part.stepFor(field); from < part.size(); from += step) {
       IntsRef keywords =
-          field.keywords(
-              part.slots(), from, Math.min(part.size(), from + Slots.RUN), scratch.tokens);
+          field.keywords(part.slots(), from, Math.min(part.size(), from + step), scratch.tokens);
       scratch.budget.spend(keywords.length / 8);
       for (int i = 0; i < keywords.length; i++) {
         seen.set(keywords.ints[keywords.offset + i]);

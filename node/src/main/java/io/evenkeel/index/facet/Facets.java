@@ -28,6 +28,8 @@ public final class Facets {
   /** What a distinct number takes while they are counted. */
   private static final long BYTES_PER_NUMBER = 32;
 
+  private static final long NANOS_PER_NUMBER = 20;
+
   private final List<ShownSegment> segments;
   private final Compiler compiler;
   private final Scratch scratch;
@@ -70,7 +72,7 @@ public final class Facets {
         case AggPlan.Terms terms -> terms(terms, count(terms, matches), null, matches);
         case AggPlan.ChosenTerms chosen -> chosenTerms(chosen, matches);
         case AggPlan.Histogram histogram -> histogram(histogram, matches);
-        case AggPlan.Global global -> global(global);
+        case AggPlan.Global global -> global(global, matches);
         case AggPlan.Nested nested -> related(nested, all -> all.down(matches, nested.paths()));
         case AggPlan.Holders holders -> related(holders, all -> all.up(matches, holders.levels()));
         case AggPlan.Distinct distinct ->
@@ -134,8 +136,8 @@ public final class Facets {
     AggPlan.checkBuckets(bucketsMade);
   }
 
-  private void global(AggPlan.Global plan) {
-    everything = everything == null ? Matches.all(segments) : everything;
+  private void global(AggPlan.Global plan, Matches matches) {
+    everything = everything == null ? matches.all(segments) : everything;
     single(plan, everything);
   }
 
@@ -188,25 +190,24 @@ public final class Facets {
     var uncut =
         new AggPlan.Terms(
             asked.field(), asked.numeric(), asked.limit(), AggPlan.Order.KEY_ASCENDING, List.of());
-    TermBuckets all = count(uncut, matches);
-    scratch.budget.spend(all.size());
+    OrderedBuckets all = count(uncut, matches);
     terms(
         plan.terms(),
-        choices.computeIfAbsent(plan, KeyChoice::new).apply(all, lacking),
+        choices.computeIfAbsent(plan, KeyChoice::new).apply(all, lacking, scratch.budget),
         plan.missing(),
         matches);
   }
 
-  private TermBuckets count(AggPlan.Terms plan, Matches matches) {
+  private OrderedBuckets count(AggPlan.Terms plan, Matches matches) {
     return plan.numeric()
         ? countNumbers(plan.field(), matches)
-        : keywords.count(plan, matches, segments, scratch.budget);
+        : keywords.count(plan, matches, segments);
   }
 
   /** The bucket whose key is {@code missing} has the listings without a value too. */
   private void terms(
-      AggPlan.Terms plan, TermBuckets buckets, @Nullable String missing, Matches matches) {
-
+      AggPlan.Terms plan, OrderedBuckets all, @Nullable String missing, Matches matches) {
+    TermBuckets buckets = all.best(plan, scratch);
     TermBuckets.Kept kept = buckets.limit(plan);
     made(kept.size());
     out.terms(kept.size(), kept.otherCount(), kept.errorBound(), !plan.subs().isEmpty());
@@ -251,13 +252,13 @@ public final class Facets {
             scratch.hold(BYTES_PER_NUMBER);
           }
         });
-    scratch.hold(-BYTES_PER_NUMBER * byNumber.size());
     long[] numbers = byNumber.keys().toArray();
     Arrays.sort(numbers);
     int[] keys = new int[numbers.length];
     int[] counts = new int[numbers.length];
     Arrays.setAll(keys, i -> i);
     Arrays.setAll(counts, i -> byNumber.get(numbers[i]));
+    scratch.hold(-BYTES_PER_NUMBER * numbers.length);
     IntFunction<FacetValue> values = key -> FacetValue.of(Long.toString(numbers[key]));
     return new TermBuckets(keys, counts, numbers.length, values);
   }
@@ -311,6 +312,7 @@ public final class Facets {
   }
 
   static void forEachNumber(String name, Matches matches, Scratch scratch, NumberSink sink) {
+    scratch.budget.expectNanos(NANOS_PER_NUMBER * matches.size());
     for (Matches.Part part : matches.parts()) {
       NumberField field = part.segment().numbers(name);
       int[] slots = part.slots();

@@ -25,6 +25,7 @@ final class FineBins {
     int[] borderline = scratch.ints.take();
     for (int from = 0; from < count; from += Slots.RUN) {
       int length = Math.min(count - from, Slots.RUN);
+      scratch.budget.spend(length / 16);
       bins.fineBins(slots, from, from + length, borderline);
       int listed = 0;
       for (int i = 0; i < length; i++) {

@@ -33,7 +33,7 @@ final class Generations {
     if (paths.isEmpty()) {
       return matches;
     }
-    var objects = new Matches();
+    Matches objects = matches.another();
     Batch batch = scratch.batches.take();
     for (Matches.Part part : matches.parts()) {
       for (Children children :
@@ -58,11 +58,12 @@ final class Generations {
     Map<Segment, Slots> holders = new LinkedHashMap<>();
     Batch batch = scratch.batches.take();
     for (Matches.Part part : objects.parts()) {
+      scratch.budget.spend(part.size() / 8);
       Link link = requireNonNull(links.get(part.segment()));
       link.children()
           .addParents(part.set(), holders.computeIfAbsent(link.parents(), _ -> emptySet()), batch);
     }
-    var matches = new Matches();
+    Matches matches = objects.another();
     holders.forEach((segment, set) -> matches.add(segment, set, set.count()));
     return up(matches, levels - 1);
   }

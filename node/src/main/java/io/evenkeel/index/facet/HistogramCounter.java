@@ -43,39 +43,44 @@ final class HistogramCounter {
   /** Rounding the ends of every bin costs as much as counting so many matches one by one. */
   private static final int MATCHES_WORTH_BINS = 1_000;
 
+  private static final long BYTES_PER_BAR = 72;
+
   private final AggPlan.Histogram plan;
+  private final Scratch scratch;
   private final LongObjectHashMap<Bar> byKey = new LongObjectHashMap<>();
   private final Rounding.Rounder rounder;
 
-  private HistogramCounter(AggPlan.Histogram plan) {
+  private HistogramCounter(AggPlan.Histogram plan, Scratch scratch) {
+    this.scratch = scratch;
     this.plan = plan;
     rounder = plan.rounding().rounder();
   }
 
   /** {@code lacking} matches have no number, and count as having the plan's {@code missing}. */
   static List<Bar> count(AggPlan.Histogram plan, Matches matches, int lacking, Scratch scratch) {
-    var counter = new HistogramCounter(plan);
+    var counter = new HistogramCounter(plan, scratch);
     for (Matches.Part part : matches.parts()) {
       NumberField field = part.segment().numbers(plan.field());
       scratch.budget.spend(part.size());
       Bins bins = field == null ? null : field.bins();
       if (bins != null && part.size() > MATCHES_WORTH_BINS) {
-        counter.addByBins(bins, part, scratch);
+        counter.addByBins(bins, part);
         continue;
       }
       for (int i = 0; field != null && i < part.size(); i++) {
-        counter.add(field, part.slots()[i], scratch);
+        counter.add(field, part.slots()[i]);
       }
     }
     Bar ofMissing = plan.missing() == null || lacking == 0 ? null : counter.barOf(plan.missing());
     if (ofMissing != null) {
       ofMissing.count += lacking;
     }
+    scratch.hold(-BYTES_PER_BAR * counter.byKey.size());
     return List.of(counter.byKey.values().toArray(Bar.class));
   }
 
   /** A fine bin whose ends have one key is in that key's bucket, all of it. */
-  private void addByBins(Bins bins, Matches.Part part, Scratch scratch) {
+  private void addByBins(Bins bins, Matches.Part part) {
     Cuts fine = bins.fine();
     var counted = new FineBins(bins);
     for (int bin = 0; bin < fine.size(); bin++) {
@@ -105,7 +110,7 @@ final class HistogramCounter {
     }
   }
 
-  private void add(NumberField field, int slot, Scratch scratch) {
+  private void add(NumberField field, int slot) {
     Bar previous = null;
     for (int index = field.start(slot), end = field.end(slot); index < end; index++) {
       scratch.budget.spend(1);
@@ -126,6 +131,7 @@ final class HistogramCounter {
     }
     Bar bar = byKey.get(key);
     if (bar == null) {
+      scratch.hold(BYTES_PER_BAR);
       bar = new Bar(key, number);
       byKey.put(key, bar);
       AggPlan.checkBuckets(byKey.size());

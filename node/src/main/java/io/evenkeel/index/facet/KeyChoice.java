@@ -2,7 +2,7 @@ package io.evenkeel.index.facet;
 
 import static java.util.Objects.requireNonNull;
 
-import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.index.match.SearchBudget;
 import io.evenkeel.query.aggs.KeyFilter;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.result.FacetValue;
@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * buckets.
  */
 final class KeyChoice {
-  /** In place of a bucket's number, the key for those without a value. */
-  private static final int MISSING = -1;
+  /** The key of the bucket of those without a value. */
+  private static final int MISSING = Integer.MIN_VALUE;
 
   private final Predicate<FacetValue> wanted;
   private final @Nullable FacetValue missing;
@@ -33,31 +33,46 @@ final class KeyChoice {
   }
 
   /** The wanted buckets, with that many listings more under the key for those without a value. */
-  TermBuckets apply(TermBuckets all, int lacking) {
-    var kept = new IntArrayList();
-    var counts = new IntArrayList();
-    FacetValue unplaced = missing != null && lacking > 0 && wanted.test(missing) ? missing : null;
-    for (int i = 0; i < all.size(); i++) {
-      FacetValue key = all.value(i);
-      int place = unplaced == null ? 1 : order.compare(unplaced, key);
-      unplaced = place > 0 ? unplaced : null;
-      if (place < 0) {
-        kept.add(MISSING);
-        counts.add(lacking);
-      }
-      if (wanted.test(key)) {
-        kept.add(i);
-        counts.add(all.count(i) + (place == 0 ? lacking : 0));
+  OrderedBuckets apply(OrderedBuckets all, int lacking, SearchBudget budget) {
+    return new Chosen(all, lacking, budget);
+  }
+
+  private final class Chosen implements OrderedBuckets {
+    private final OrderedBuckets all;
+    private final int lacking;
+    private final SearchBudget budget;
+    private @Nullable FacetValue unplaced;
+
+    Chosen(OrderedBuckets all, int lacking, SearchBudget budget) {
+      this.all = all;
+      this.lacking = lacking;
+      this.budget = budget;
+      unplaced = missing != null && lacking > 0 && wanted.test(missing) ? missing : null;
+    }
+
+    @Override
+    public void forEach(Sink sink) {
+      all.forEach(
+          (key, count) -> {
+            FacetValue value = all.valueOf(key);
+            budget.spend(2 + value.utf8().length / Long.BYTES);
+            int place = unplaced == null ? 1 : order.compare(unplaced, value);
+            unplaced = place > 0 ? unplaced : null;
+            if (place < 0) {
+              sink.accept(MISSING, lacking);
+            }
+            if (wanted.test(value)) {
+              sink.accept(key, count + (place == 0 ? lacking : 0));
+            }
+          });
+      if (unplaced != null) {
+        sink.accept(MISSING, lacking);
       }
     }
-    if (unplaced != null) {
-      kept.add(MISSING);
-      counts.add(lacking);
+
+    @Override
+    public FacetValue valueOf(int key) {
+      return key == MISSING ? requireNonNull(missing) : all.valueOf(key);
     }
-    return new TermBuckets(
-        kept.buffer,
-        counts.buffer,
-        kept.size(),
-        bucket -> bucket == MISSING ? requireNonNull(missing) : all.value(bucket));
   }
 }

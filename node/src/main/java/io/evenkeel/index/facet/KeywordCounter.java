@@ -1,5 +1,6 @@
 package io.evenkeel.index.facet;
 
+import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.match.SearchBudget;
 import io.evenkeel.index.segment.KeywordNotes;
 import io.evenkeel.index.segment.ShownSegment;
@@ -19,15 +20,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counts matches by keyword. Each segment numbers keywords in its own way, so all are counted under
  * the numbers of the <em>lead</em>, the base that has most keywords. The few that it lacks are
- * <em>strays</em>. One thread reuses it.
+ * <em>strays</em>. Where they are many, a {@link KeywordMerge} takes over. One thread reuses it.
  */
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 public final class KeywordCounter {
   /** A keyword that the lead lacks, and the number of the next one that it has. */
   private record Stray(TermField field, int number, int before, int count) {
-    /** It is not kept, since all the strays' keywords may not fit the heap. */
+    /** It is not kept, since keywords can be long. Notes on many large fields would not fit. */
     FacetValue value() {
-      return field.notes().value(field, number);
+      return field.size() > MOST_KNOWN_KEYWORDS
+          ? KeywordNotes.read(field, number)
+          : field.notes().value(field, number);
     }
 
     /** Whether it is of the same keyword as another. */
@@ -39,18 +42,40 @@ public final class KeywordCounter {
   /** The counts of a field with more would take much room, and save little. */
   private static final int MOST_KNOWN_KEYWORDS = 1 << 16;
 
+  private static final int MOST_STRAYS = 1 << 13;
+
   final JointCounter joint = new JointCounter();
-  private final OrdinalCounts inLead = new OrdinalCounts();
-  private final OrdinalCounts inOther = new OrdinalCounts();
-  private final OrdinalCounts inKnown = new OrdinalCounts();
+  private final Scratch scratch;
+  private final SearchBudget budget;
+  private final OrdinalCounts inLead;
+  private final OrdinalCounts inOther;
+  private final OrdinalCounts inKnown;
   private final TokenBuffer buffer = new TokenBuffer();
   private final TokenBuffer translated = new TokenBuffer();
 
+  public KeywordCounter(Scratch scratch) {
+    this.scratch = scratch;
+    budget = scratch.budget;
+    inLead = new OrdinalCounts(scratch);
+    inOther = new OrdinalCounts(scratch);
+    inKnown = new OrdinalCounts(scratch);
+  }
+
+  /** Lets go of what is too large to keep, at the end of a search. */
+  public void clear() {
+    inLead.clear();
+    inOther.clear();
+    buffer.forget();
+    translated.forget();
+  }
+
   /** The buckets are valid until the next call. */
-  TermBuckets count(
-      AggPlan.Terms plan, Matches matches, List<ShownSegment> view, SearchBudget budget) {
+  OrderedBuckets count(AggPlan.Terms plan, Matches matches, List<ShownSegment> view) {
     String name = plan.field();
     TermField lead = lead(name, matches, view);
+    if (lead != null && lead.size() > OrdinalCounts.MOST_KEPT) {
+      return merged(name, matches);
+    }
     inLead.start(lead == null ? 0 : lead.size());
     List<Stray> strays = new ArrayList<>(0);
     for (Matches.Part part : matches.parts()) {
@@ -58,15 +83,17 @@ public final class KeywordCounter {
       if (field != null
           && lead != null
           && (field == lead || field.notes().isNumberedAs(lead, field))) {
-        count(name, field, part, inLead, budget);
+        count(name, field, part, inLead);
       } else if (field != null) {
         inOther.start(field.size());
         if (lead != null && areFew(part, field)) {
-          addFew(field, lead, part, budget);
+          addFew(field, lead, part);
         } else {
-          count(name, field, part, inOther, budget);
+          count(name, field, part, inOther);
         }
-        translate(field, lead, strays);
+        if (!translate(field, lead, strays)) {
+          return merged(name, matches);
+        }
       }
     }
     int size =
@@ -78,11 +105,24 @@ public final class KeywordCounter {
           inLead.numbers,
           inLead.counts,
           size,
-          inLead.leftOut,
+          new TermBuckets.LeftOut(inLead.leftOut, 0),
           n -> lead.notes().value(lead, n),
           lead.notes().sent(lead));
     }
     return withStrays(lead, size, strays);
+  }
+
+  private KeywordMerge merged(String name, Matches matches) {
+    var merge = new KeywordMerge(scratch);
+    for (Matches.Part part : matches.parts()) {
+      TermField field = part.segment().terms(name);
+      if (field != null && field.size() > 0) {
+        inLead.start(field.size());
+        count(name, field, part, inLead);
+        merge.add(field, inLead);
+      }
+    }
+    return merge;
   }
 
   /**
@@ -114,19 +154,18 @@ public final class KeywordCounter {
         : lead;
   }
 
-  private void count(
-      String name, TermField field, Matches.Part part, OrdinalCounts tally, SearchBudget budget) {
+  private void count(String name, TermField field, Matches.Part part, OrdinalCounts tally) {
     var key = new SmallFacet.Key(name, List.of());
     KnownCounts known = field.size() > MOST_KNOWN_KEYWORDS ? null : part.known(key);
     if (known == null) {
-      count(name, field, part, 1, tally, budget);
+      count(name, field, part, 1, tally);
       return;
     }
     KnownCounts.Tally all = known.find(key);
     if (all == null) {
       inKnown.start(field.size());
-      count(name, field, part, 1, inKnown, budget);
-      count(name, field, part.unmatched(), 1, inKnown, budget);
+      count(name, field, part, 1, inKnown);
+      count(name, field, part.unmatched(), 1, inKnown);
       int size = inKnown.drain();
       all =
           known.add(
@@ -136,17 +175,12 @@ public final class KeywordCounter {
     for (int i = 0; i < all.numbers().length; i++) {
       tally.add(all.numbers()[i], all.counts()[i]);
     }
-    count(name, field, part.unmatched(), -1, tally, budget);
+    count(name, field, part.unmatched(), -1, tally);
   }
 
   /** Adds {@code step} for each keyword of the part's slots. */
   private void count(
-      String name,
-      TermField field,
-      Matches.Part part,
-      int step,
-      OrdinalCounts tally,
-      SearchBudget budget) {
+      String name, TermField field, Matches.Part part, int step, OrdinalCounts tally) {
     if (part.size() == 0) {
       return;
     }
@@ -156,14 +190,13 @@ public final class KeywordCounter {
       return;
     }
     boolean inverted = part.isMostOfSegment() && field.isNumberedInOrder();
-    add(field, inverted ? part.others() : part, inverted ? -step : step, tally, budget);
+    add(field, inverted ? part.others() : part, inverted ? -step : step, tally);
     for (int number = 0; inverted && number < field.size(); number++) {
       tally.add(number, step * field.listings(number));
     }
   }
 
-  private void add(
-      TermField field, Matches.Part part, int step, OrdinalCounts tally, SearchBudget budget) {
+  private void add(TermField field, Matches.Part part, int step, OrdinalCounts tally) {
     long runs = part.set().runs;
     for (boolean crowded = part.isCrowded(); crowded && runs != 0; runs &= runs - 1) {
       IntsRef keywords = field.keywordsByWord(part.set(), Slots.lowest(runs), buffer);
@@ -173,9 +206,10 @@ public final class KeywordCounter {
       budget.spend(keywords.length / 16);
       tally.addAll(keywords.ints, keywords.length, step);
     }
-    for (int from = 0; runs != 0 && from < part.size(); from += Slots.RUN) {
+    int atOnce = runs == 0 ? Slots.RUN : part.stepFor(field);
+    for (int from = 0; runs != 0 && from < part.size(); from += atOnce) {
       IntsRef keywords =
-          field.keywords(part.slots(), from, Math.min(part.size(), from + Slots.RUN), buffer);
+          field.keywords(part.slots(), from, Math.min(part.size(), from + atOnce), buffer);
       budget.spend(keywords.length / 4);
       tally.addAll(keywords.ints, keywords.length, step);
     }
@@ -183,11 +217,12 @@ public final class KeywordCounter {
 
   /** Whether most of the matches may have keywords of their own, so that tallying saves little. */
   private static boolean areFew(Matches.Part part, TermField field) {
-    return field.size() >= SmallFacet.MOST_CODES && part.size() < Math.min(Slots.RUN, field.size());
+    return field.size() >= SmallFacet.MOST_CODES
+        && part.size() < Math.min(part.stepFor(field), field.size());
   }
 
   /** Counts in the lead the keywords whose numbers there are known, and the rest by their own. */
-  private void addFew(TermField field, TermField lead, Matches.Part part, SearchBudget budget) {
+  private void addFew(TermField field, TermField lead, Matches.Part part) {
     IntsRef keywords = field.keywords(part.slots(), 0, part.size(), buffer);
     budget.spend(keywords.length / 4);
     int[] own = keywords.ints;
@@ -202,26 +237,33 @@ public final class KeywordCounter {
     inOther.addAll(own, unknown, 1);
   }
 
-  private void translate(TermField field, @Nullable TermField lead, List<Stray> strays) {
+  /** Returns false if the strays are too many. */
+  private boolean translate(TermField field, @Nullable TermField lead, List<Stray> strays) {
     KeywordNotes notes = field.notes();
     for (int i = 0, size = inOther.drain(); i < size; i++) {
+      budget.spend(1);
       int number = inOther.numbers[i];
       int theirs = lead == null ? -1 : notes.numberIn(lead, field, number);
       if (theirs >= 0) {
         inLead.add(theirs, inOther.counts[i]);
-      } else {
+      } else if (strays.size() < MOST_STRAYS) {
         strays.add(new Stray(field, number, -1 - theirs, inOther.counts[i]));
+      } else {
+        return false;
       }
     }
+    return true;
   }
 
   /** A stray's key is -1 minus its index. */
   private TermBuckets withStrays(@Nullable TermField lead, int leadSize, List<Stray> strays) {
     strays.sort(
-        (a, b) ->
-            a.before != b.before
-                ? Integer.compare(a.before, b.before)
-                : Arrays.compareUnsigned(a.value().utf8(), b.value().utf8()));
+        (a, b) -> {
+          budget.spend(1);
+          return a.before != b.before
+              ? Integer.compare(a.before, b.before)
+              : Arrays.compareUnsigned(a.value().utf8(), b.value().utf8());
+        });
     int[] keys = new int[leadSize + strays.size()];
     int[] counts = new int[keys.length];
     int size = 0;
@@ -240,7 +282,7 @@ public final class KeywordCounter {
         keys,
         counts,
         size,
-        inLead.leftOut,
+        new TermBuckets.LeftOut(inLead.leftOut, 0),
         key ->
             key < 0
                 ? strays.get(-1 - key).value()

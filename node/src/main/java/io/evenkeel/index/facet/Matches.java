@@ -10,6 +10,7 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.SmallFacet;
+import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.Node;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,21 +21,30 @@ import org.jspecify.annotations.Nullable;
 public final class Matches {
   private static final int FEWEST_WORTH_KNOWING = 256;
 
+  // What a thread keeps between searches.
+  private static final int MOST_SPARE_PARTS = 64;
+  private static final int MOST_SPARE_SLOTS = 2 * Segment.MAX_SLOTS;
+
+  /** About how many keywords are read at once, where listings have many each. */
+  private static final int KEYWORDS_AT_ONCE = 1 << 17;
+
   /** One segment's matches. They are listed when a facet first asks. */
   static final class Part {
+    private final SlotLists lists;
     private @Nullable Segment segment;
     private Slots set;
     private int size;
-    private int[] slots = {};
+    private int[] own = {};
+    private int @Nullable [] listed;
     private @Nullable Part others;
     private @Nullable KnownCounts known;
     private @Nullable Part unmatched;
     private boolean unmatchedListed;
-    private boolean slotsListed;
     private boolean othersListed;
     private final List<JointCounter.Counted> counted = new ArrayList<>(0);
 
-    private Part(Slots set) {
+    private Part(Slots set, SlotLists lists) {
+      this.lists = lists;
       this.set = set;
     }
 
@@ -63,17 +73,37 @@ public final class Matches {
       return size > Slots.RUN / 4 + segment().size() / 2 && !segment().isGrowing();
     }
 
-    /** The first {@link #size} are the matches. */
+    /** The first {@link #size} are the matches. It is valid until another part is asked. */
     int[] slots() {
-      if (!slotsListed) {
-        slots = ArrayUtil.growNoCopy(slots, size + Slots.LIST_SPARE);
+      int[] slots = listed;
+      if (slots == null) {
+        if (lists.mayOwn(size)) {
+          own = ArrayUtil.growNoCopy(own, size + Slots.LIST_SPARE);
+          slots = own;
+        } else {
+          slots = lists.lendTo(this);
+        }
         int end = 0;
         for (long runs = set.runs; runs != 0; runs &= runs - 1) {
           end = set.list(Slots.lowest(runs), slots, end);
         }
-        slotsListed = true;
+        listed = slots;
       }
       return slots;
+    }
+
+    void forgetList() {
+      listed = null;
+    }
+
+    /** For how many of its slots at a time to read a field's keywords. */
+    int stepFor(TermField field) {
+      if (field.isColumn()) {
+        return Slots.RUN;
+      }
+      TermField.Totals totals = field.totals();
+      return Math.clamp(
+          (long) KEYWORDS_AT_ONCE * totals.listings() / Math.max(1, totals.tokens()), 1, Slots.RUN);
     }
 
     /** Whether its words have two matches each or more, on average. */
@@ -113,8 +143,8 @@ public final class Matches {
       return requireNonNull(unmatched);
     }
 
-    private static Part orNew(@Nullable Part part) {
-      return part != null ? part : new Part(new Slots(Segment.MAX_SLOTS));
+    private Part orNew(@Nullable Part part) {
+      return part != null ? part : new Part(new Slots(Segment.MAX_SLOTS), lists);
     }
 
     /** Takes a part's slots out of its own set, which has them and is of that size. */
@@ -128,9 +158,19 @@ public final class Matches {
       set = matches;
       size = count;
       known = counts;
-      slotsListed = false;
+      listed = null;
       othersListed = false;
       unmatchedListed = false;
+    }
+
+    /** Keeps its arrays within room for that many slots, and returns the room that is left. */
+    private int trim(int room) {
+      if (own.length > room) {
+        own = new int[0];
+        listed = null;
+      }
+      int left = others == null ? room - own.length : others.trim(room - own.length);
+      return unmatched == null ? left : unmatched.trim(left);
     }
 
     /** A delta would stay on the heap for as long as the part is spare. */
@@ -154,11 +194,26 @@ public final class Matches {
   /** Parts keep their arrays from one search to the next. */
   private final List<Part> spare = new ArrayList<>(0);
 
+  private final SlotLists lists;
   private int size;
 
-  /** Every listing that a search sees. */
-  static Matches all(List<ShownSegment> segments) {
-    var all = new Matches();
+  /** For one thread's searches. */
+  public Matches() {
+    this(new SlotLists());
+  }
+
+  private Matches(SlotLists lists) {
+    this.lists = lists;
+  }
+
+  /** Another set of the same search, which is empty. */
+  Matches another() {
+    return new Matches(lists);
+  }
+
+  /** Every listing that the search sees. */
+  Matches all(List<ShownSegment> segments) {
+    var all = another();
     segments.forEach(shown -> all.add(shown.segment(), shown.slots(), shown.slots().count()));
     return all;
   }
@@ -167,7 +222,15 @@ public final class Matches {
     while (!parts.isEmpty()) {
       Part part = parts.removeLast();
       part.end();
-      spare.add(part);
+      if (parts.size() < MOST_SPARE_PARTS) {
+        spare.add(part);
+      }
+    }
+    if (lists.clear()) {
+      int room = MOST_SPARE_SLOTS;
+      for (int i = spare.size() - 1; i >= 0; i--) {
+        room = spare.get(i).trim(room);
+      }
     }
     size = 0;
   }
@@ -179,7 +242,7 @@ public final class Matches {
 
   /** The same for slots that are all in a set whose counts may be known. */
   public void add(Segment segment, Slots matches, int count, @Nullable KnownCounts known) {
-    Part part = spare.isEmpty() ? new Part(matches) : spare.removeLast();
+    Part part = spare.isEmpty() ? new Part(matches, lists) : spare.removeLast();
     boolean helps =
         known != null && count >= FEWEST_WORTH_KNOWING && count > known.slots.count() / 3 * 2;
     part.start(segment, matches, count, helps ? known : null);
@@ -197,7 +260,7 @@ public final class Matches {
 
   /** Those that pass a filter, in sets taken from the scratch. */
   Matches passing(Node filter, Compiler compiler, Scratch scratch) {
-    var passed = new Matches();
+    var passed = another();
     for (Part part : parts) {
       Slots out = scratch.sets.take();
       var mark = scratch.mark();

@@ -2,6 +2,7 @@ package io.evenkeel.index.facet;
 
 import static io.evenkeel.index.segment.ColumnVectors.COUNTS_AT_ONCE;
 
+import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.ColumnVectors;
 import io.evenkeel.index.segment.KeywordNotes;
 import io.evenkeel.query.plan.AggPlan;
@@ -12,30 +13,34 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntFunction;
 
 /** A terms aggregation's buckets that are not empty, in ascending order of their values. */
-final class TermBuckets {
+final class TermBuckets implements OrderedBuckets {
   /** The first {@code size} buckets are kept. The rest are as in {@code AggPartial.Terms}. */
   record Kept(int size, long otherCount, long errorBound) {}
+
+  /**
+   * Further buckets, which are past the limit: their sum, and the largest unless that is not next.
+   */
+  record LeftOut(long count, long largest) {
+    static final LeftOut NONE = new LeftOut(0, 0);
+  }
 
   private final int[] keys;
   private final int[] counts;
   private final int size;
-  private final int leftOut;
+  private final LeftOut leftOut;
   private final IntFunction<FacetValue> values;
   private final AtomicLongArray sent;
 
   /** It takes the arrays over. {@code values} gives the value of a key. */
   TermBuckets(int[] keys, int[] counts, int size, IntFunction<FacetValue> values) {
-    this(keys, counts, size, 0, values, KeywordNotes.NOTHING_SENT);
+    this(keys, counts, size, LeftOut.NONE, values, KeywordNotes.NOTHING_SENT);
   }
 
-  /**
-   * {@code leftOut} is the sum of further buckets, which are too small to be next after the limit.
-   */
   TermBuckets(
       int[] keys,
       int[] counts,
       int size,
-      int leftOut,
+      LeftOut leftOut,
       IntFunction<FacetValue> values,
       AtomicLongArray sent) {
     this.sent = sent;
@@ -46,16 +51,25 @@ final class TermBuckets {
     this.values = values;
   }
 
-  int size() {
-    return size;
+  @Override
+  public void forEach(Sink sink) {
+    for (int i = 0; i < size; i++) {
+      sink.accept(keys[i], counts[i]);
+    }
+  }
+
+  @Override
+  public FacetValue valueOf(int key) {
+    return values.apply(key);
+  }
+
+  @Override
+  public TermBuckets best(AggPlan.Terms plan, Scratch scratch) {
+    return this;
   }
 
   FacetValue value(int bucket) {
     return values.apply(keys[bucket]);
-  }
-
-  int count(int bucket) {
-    return counts[bucket];
   }
 
   /** Writes the first buckets. */
@@ -67,7 +81,7 @@ final class TermBuckets {
   Kept limit(AggPlan.Terms plan) {
     int limit = plan.limit();
     if (size <= limit) {
-      return new Kept(size, 0, 0);
+      return new Kept(size, leftOut.count, leftOut.largest);
     }
     // A bucket is kept if its merit is above the cut. Those at the cut fill the rest, in order.
     int sign =
@@ -83,7 +97,7 @@ final class TermBuckets {
       roomAtCut -= (cut - sign * counts[i]) >>> 31;
     }
     int kept = 0;
-    long otherCount = leftOut;
+    long otherCount = leftOut.count;
     int largestOther = 0;
     for (int i = 0; i < size; i++) {
       int count = counts[i];
@@ -97,7 +111,7 @@ final class TermBuckets {
       otherCount += count & (keeps - 1);
       largestOther = Math.max(largestOther, count & (keeps - 1));
     }
-    return new Kept(kept, otherCount, largestOther);
+    return new Kept(kept, otherCount, Math.max(leftOut.largest, largestOther));
   }
 
   /** The count that would be the nth if they were sorted from the largest down. */

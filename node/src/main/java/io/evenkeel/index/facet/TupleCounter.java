@@ -1,6 +1,5 @@
 package io.evenkeel.index.facet;
 
-import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
@@ -9,6 +8,8 @@ import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.KeySource;
 import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.wire.ByteReader;
+import io.evenkeel.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -28,8 +29,10 @@ final class TupleCounter {
     private final long keyBytes;
     private int count;
 
-    /** Each is a part's place above a slot, in ascending order. */
-    private final LongArrayList members = new LongArrayList(0);
+    /** Each is a part's place above a slot. They ascend, and only the gaps are written. */
+    private final ByteWriter members = new ByteWriter(16);
+
+    private long lastMember;
 
     private Bucket(List<@Nullable String> tuple) {
       keyBytes = BYTES_PER_BUCKET + 2L * KeySource.joined(tuple).length();
@@ -39,13 +42,16 @@ final class TupleCounter {
     private void add(int slot) {
       count++;
       if (!plan.subs().isEmpty()) {
-        members.add((long) part << Integer.SIZE | slot);
-        scratch.hold(Long.BYTES);
+        long member = (long) part << Integer.SIZE | slot;
+        int before = members.size();
+        members.writeUnsigned(member - lastMember);
+        lastMember = member;
+        scratch.hold(ROOM_PER_BYTE * (members.size() - before));
       }
     }
 
     private void release() {
-      scratch.hold(-keyBytes - (long) Long.BYTES * members.size());
+      scratch.hold(-keyBytes - ROOM_PER_BYTE * members.size());
     }
 
     int count() {
@@ -54,22 +60,33 @@ final class TupleCounter {
 
     /** Its sets are taken from the scratch. */
     Matches members() {
-      var all = new Matches();
-      for (int from = 0, to = 0; from < members.size(); from = to) {
-        long own = members.get(from) >>> Integer.SIZE;
+      Matches all = matches.another();
+      var gaps = new ByteReader(members.view().array(), members.size());
+      scratch.budget.spend(members.size() / 8);
+      for (long member = next(0, gaps); member >= 0; ) {
+        long own = member >>> Integer.SIZE;
         Slots set = scratch.sets.take();
         set.clear();
-        for (; to < members.size() && members.get(to) >>> Integer.SIZE == own; to++) {
-          int slot = (int) members.get(to);
+        int size = 0;
+        for (; member >= 0 && member >>> Integer.SIZE == own; size++) {
+          int slot = (int) member;
           set.add(slot >>> 6, 1L << slot);
+          member = next(member, gaps);
         }
-        all.add(matches.parts().get((int) own).segment(), set, to - from);
+        all.add(matches.parts().get((int) own).segment(), set, size);
       }
       return all;
     }
+
+    private static long next(long member, ByteReader gaps) {
+      return gaps.remaining() > 0 ? member + gaps.readUnsigned() : -1;
+    }
   }
 
-  private static final int BYTES_PER_BUCKET = 200;
+  private static final int BYTES_PER_BUCKET = 256;
+
+  /** A writer doubles its array. */
+  private static final long ROOM_PER_BYTE = 2;
 
   private final AggPlan.Composite plan;
   private final Matches matches;

@@ -8,6 +8,7 @@ import io.evenkeel.index.match.Clause;
 import io.evenkeel.index.match.Compiler;
 import io.evenkeel.index.match.Lookups;
 import io.evenkeel.index.match.Scratch;
+import io.evenkeel.index.match.SearchBudget;
 import io.evenkeel.index.rank.CursorFilter;
 import io.evenkeel.index.rank.KnownOrder;
 import io.evenkeel.index.rank.Ranking;
@@ -30,7 +31,7 @@ public final class Kernel {
 
   private final Scratch scratch = new Scratch();
   private final Matches matches = new Matches();
-  private final KeywordCounter keywords = new KeywordCounter();
+  private final KeywordCounter keywords = new KeywordCounter(scratch);
 
   private Kernel() {}
 
@@ -46,6 +47,11 @@ public final class Kernel {
       }
     }
     lookups.fetch(segments, OWN.get().scratch.buffer.lines);
+  }
+
+  /** That of this thread's searches. */
+  public static SearchBudget budget() {
+    return OWN.get().scratch.budget;
   }
 
   static boolean hasRadius(Node query) {
@@ -76,6 +82,7 @@ public final class Kernel {
     } finally {
       kernel.scratch.clear();
       kernel.matches.clear();
+      kernel.keywords.clear();
     }
   }
 

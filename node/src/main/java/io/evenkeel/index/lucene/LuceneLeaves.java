@@ -17,6 +17,7 @@ import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
+import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
@@ -32,6 +33,7 @@ public final class LuceneLeaves {
   public void expand(
       Node leaf, TermField field, Postings.Buffer buffer, Meter meter, IntConsumer numbers) {
     var query = (MultiTermQuery) matching.computeIfAbsent(leaf, LuceneQueries::matching);
+    meter.takeBytes(query instanceof Accountable automaton ? automaton.ramBytesUsed() : 0);
     if (leaf instanceof Node.Wildcard wildcard
         && wildcard.pattern().startsWith("*")
         && query instanceof AutomatonQuery pattern
@@ -60,8 +62,9 @@ public final class LuceneLeaves {
   }
 
   /** Null if nothing matches. Its documents are the segment's slots, dead ones included. */
-  public @Nullable Scorer scorer(Node leaf, Segment segment, boolean scored, Meter meter) {
-    var searcher = new IndexSearcher(new SegmentReader(segment, meter));
+  public @Nullable Scorer scorer(
+      Node leaf, Segment segment, boolean scored, Postings.Buffer buffer, Meter meter) {
+    var searcher = new IndexSearcher(new SegmentReader(segment, buffer, meter));
     searcher.setQueryCache(null);
     Query query =
         scored ? LuceneQueries.of(leaf) : matching.computeIfAbsent(leaf, LuceneQueries::matching);

@@ -6,4 +6,7 @@ import io.evenkeel.query.lucene.QueryMemory;
 public interface Meter extends QueryMemory {
   /** Notes work, in steps of about 50 ns. */
   void spend(int steps);
+
+  /** Notes memory that the clause itself takes, however few listings there are. */
+  void takeBytes(long more);
 }

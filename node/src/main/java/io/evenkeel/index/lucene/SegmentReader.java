@@ -32,9 +32,10 @@ final class SegmentReader extends LeafReader implements QueryMemory {
 
   private final Segment segment;
   private final Meter meter;
-  private final Postings.Buffer buffer = new Postings.Buffer();
+  private final Postings.Buffer buffer;
 
-  SegmentReader(Segment segment, Meter meter) {
+  SegmentReader(Segment segment, Postings.Buffer buffer, Meter meter) {
+    this.buffer = buffer;
     this.segment = segment;
     this.meter = meter;
   }

@@ -8,6 +8,9 @@ import io.evenkeel.schema.PositionsOnly;
 
 /** One term's postings, for Lucene. */
 final class TermPostings extends PositionsOnly {
+  /** With what Lucene keeps for the term. */
+  private static final int BYTES = 1 << 10;
+
   private final long[] words = new long[Slots.WORDS];
   private final IntArrayList found = new IntArrayList();
   private final int[] asked = new int[1];
@@ -23,6 +26,7 @@ final class TermPostings extends PositionsOnly {
   private int mostFound;
 
   TermPostings(TermField field, int number, Postings.Buffer buffer, Meter meter) {
+    meter.takeBytes(BYTES);
     this.meter = meter;
     this.field = field;
     this.buffer = buffer;

@@ -9,6 +9,7 @@ import io.evenkeel.index.lucene.Meter;
 final class ClauseMemory implements Meter {
   private final Scratch scratch;
   private long heldBytes;
+  private long ownBytes;
   private long cachedBytes;
   private int positions;
 
@@ -33,6 +34,12 @@ final class ClauseMemory implements Meter {
     scratch.hold(more);
   }
 
+  @Override
+  public void takeBytes(long more) {
+    ownBytes += more;
+    scratch.memory.take(more);
+  }
+
   /** Takes room for something that the clause can do without, and says whether there was any. */
   boolean tryCache(long more) {
     boolean fits = scratch.tryCache(more);
@@ -40,7 +47,15 @@ final class ClauseMemory implements Meter {
     return fits;
   }
 
+  /** For work that is done again, and takes the place of the last. */
+  ClauseMemory anew() {
+    scratch.memory.take(-ownBytes);
+    ownBytes = 0;
+    return this;
+  }
+
   void giveBack() {
+    scratch.memory.take(-ownBytes);
     scratch.hold(-heldBytes);
     scratch.holdPositions(-positions);
     var _ = scratch.tryCache(-cachedBytes);

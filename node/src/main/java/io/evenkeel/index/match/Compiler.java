@@ -173,12 +173,12 @@ public final class Compiler {
 
   private Clause expanded(Node node, String name, Segment in) {
     TermField field = in.terms(name);
-    return field == null || field.size() == 0
-        ? Clause.NONE
-        : new Expansion(
-            field,
-            each -> lucene().expand(node, field, scratch.buffer, scratch.newMeter(), each),
-            scratch);
+    if (field == null || field.size() == 0) {
+      return Clause.NONE;
+    }
+    ClauseMemory memory = scratch.newClauseMemory();
+    return new Expansion(
+        field, each -> lucene().expand(node, field, scratch.buffer, memory.anew(), each), scratch);
   }
 
   private static Node.Phrase phraseOf(Node phraseOrPrefix) {
@@ -347,7 +347,7 @@ public final class Compiler {
 
   private Clause byLucene(Node node, Segment in, boolean scored) {
     ClauseMemory memory = scratch.newClauseMemory();
-    Scorer scorer = lucene().scorer(node, in, scored, memory);
+    Scorer scorer = lucene().scorer(node, in, scored, scratch.buffer, memory);
     return scorer == null ? Clause.NONE : new LuceneClause(scorer, scored, memory, scratch);
   }
 

@@ -9,21 +9,23 @@ public final class Pool<T> {
   private static final int MOST_KEPT = 48;
 
   private final Supplier<T> maker;
-  private final Runnable onOutgrown;
+  private final long bytesEach;
+  private final SearchMemory memory;
   private final List<T> made = new ArrayList<>();
   private int taken;
 
-  /** {@code onOutgrown} is run before it makes more than it keeps between searches. */
-  Pool(Supplier<T> maker, Runnable onOutgrown) {
-    this.onOutgrown = onOutgrown;
+  /** The search pays for those that it makes beyond what it keeps between searches. */
+  Pool(Supplier<T> maker, long bytesEach, SearchMemory memory) {
     this.maker = maker;
+    this.bytesEach = bytesEach;
+    this.memory = memory;
   }
 
   /** One that holds whatever its last user left. */
   public T take() {
     if (taken == made.size()) {
       if (taken >= MOST_KEPT) {
-        onOutgrown.run();
+        memory.take(bytesEach);
       }
       made.add(maker.get());
     }

@@ -1,6 +1,5 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.lucene.Meter;
 import io.evenkeel.index.segment.Batch;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
@@ -11,7 +10,6 @@ import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.runtime.ApiException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
@@ -19,42 +17,36 @@ import org.apache.lucene.util.BytesRefBuilder;
 public final class Scratch {
   private static final int LENGTH_TABLES = 8;
 
-  /** The most that a search takes, given the limit on clauses. */
-  private static final long LARGE_SEARCH_BYTES = 70_000_000;
-
-  /**
-   * A search that outgrows its thread's pools waits for one of these. So however many threads there
-   * are, such searches run one at a time, or within a fifth of the heap.
-   */
-  private static final Semaphore LARGE_SEARCHES =
-      new Semaphore((int) Math.max(1, Runtime.getRuntime().maxMemory() / 5 / LARGE_SEARCH_BYTES));
-
-  // Beside the pools, a search may hold this much, and the larger figure as a large search.
-  private static final long SMALL_HELD_BYTES = 2 << 20;
   private static final long MOST_HELD_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long BATCH_BYTES = (long) Integer.BYTES * Batch.CAPACITY;
 
   /** Enough for the frequencies of two phrases that every listing of a segment has. */
   private static final long MOST_CACHED_BYTES = 4 << 20;
 
-  /** Twice what the longest listing has. Lucene's unions copy each, so it takes up to 16 bytes. */
+  /** Twice what the longest listing has. */
   private static final int MOST_POSITIONS = 2 << 20;
 
-  /** Each takes about 64 bytes. */
+  private static final long BYTES_PER_POSITION = 8;
   private static final int MOST_NEAR_TERMS = 32 << 10;
+  private static final long BYTES_PER_NEAR_TERM = 64;
 
   /** How much of each pool was taken at some moment. */
   public record Mark(int sets, int batches, int ints, int floats, int clauses) {}
 
-  public final Pool<Slots> sets = new Pool<>(() -> new Slots(Segment.MAX_SLOTS), this::outgrown);
-  public final Pool<Batch> batches = new Pool<>(Batch::new, this::outgrown);
-  public final Pool<int[]> ints = new Pool<>(() -> new int[Batch.CAPACITY], this::outgrown);
-  public final Pool<float[]> floats = new Pool<>(() -> new float[Batch.CAPACITY], this::outgrown);
+  public final SearchBudget budget = new SearchBudget();
+  final SearchMemory memory = new SearchMemory(WorkingRoom.OF_PROCESS, budget);
+  public final Pool<Slots> sets =
+      new Pool<>(() -> new Slots(Segment.MAX_SLOTS), Segment.MAX_SLOTS / Byte.SIZE, memory);
+  public final Pool<Batch> batches = new Pool<>(Batch::new, BATCH_BYTES, memory);
+  public final Pool<int[]> ints = new Pool<>(() -> new int[Batch.CAPACITY], BATCH_BYTES, memory);
+  public final Pool<float[]> floats =
+      new Pool<>(() -> new float[Batch.CAPACITY], BATCH_BYTES, memory);
   public final long[] longs = new long[Batch.CAPACITY];
   public final Postings.Buffer buffer = new Postings.Buffer();
   public final TokenBuffer tokens = new TokenBuffer();
   public final BytesRefBuilder bytes = new BytesRefBuilder();
-  public final SearchBudget budget = new SearchBudget();
-  final Pool<double[]> doubles = new Pool<>(() -> new double[Batch.CAPACITY], this::outgrown);
+  final Pool<double[]> doubles =
+      new Pool<>(() -> new double[Batch.CAPACITY], 2 * BATCH_BYTES, memory);
 
   /** Never written. */
   static final double[] ZEROS = new double[Batch.CAPACITY];
@@ -68,29 +60,21 @@ public final class Scratch {
   private final List<ClauseMemory> clauses = new ArrayList<>();
   private int nextTable;
   private int nearTerms;
-  private boolean large;
   private long heldBytes;
   private long cachedBytes;
   private int positions;
 
-  private void outgrown() {
-    if (!large) {
-      LARGE_SEARCHES.acquireUninterruptibly();
-      large = true;
-    }
-  }
-
   /**
    * Counts memory that grows with the listings, such as sort values, or gives some back if the
-   * number is negative. Throws a 400 if it is too much.
+   * number is negative. Throws a 400 if it is too much, and waits while other searches have the
+   * room.
    */
   public void hold(long bytes) {
     heldBytes += bytes;
     if (heldBytes > MOST_HELD_BYTES) {
       throw AnswerRoom.tooLarge("a search's working memory on one server", MOST_HELD_BYTES);
-    } else if (heldBytes > SMALL_HELD_BYTES) {
-      outgrown();
     }
+    memory.take(bytes);
   }
 
   /** Opens the account of a clause that is being made. */
@@ -99,14 +83,10 @@ public final class Scratch {
     return clauses.getLast();
   }
 
-  /** The same, for work that Lucene does. */
-  public Meter newMeter() {
-    return newClauseMemory();
-  }
-
   boolean tryCache(long bytes) {
     boolean fits = cachedBytes + bytes <= MOST_CACHED_BYTES;
     cachedBytes += fits ? bytes : 0;
+    memory.take(fits ? bytes : 0);
     return fits;
   }
 
@@ -118,14 +98,15 @@ public final class Scratch {
           "search_too_costly_exception",
           "the phrases of a search may hold %d positions of their words at once; shorten them, or leave out their slop"
               .formatted(MOST_POSITIONS));
-    } else if (positions > MOST_POSITIONS / 4) {
-      outgrown();
     }
+    memory.take(BYTES_PER_POSITION * more);
   }
 
   /** Counts terms that fuzzy words have found, and says whether the search may hold them all. */
   boolean mayHoldTerms(int more) {
-    nearTerms = Math.min(MOST_NEAR_TERMS, nearTerms + more);
+    int added = Math.min(MOST_NEAR_TERMS - nearTerms, more);
+    nearTerms += added;
+    memory.take(BYTES_PER_NEAR_TERM * added);
     return nearTerms < MOST_NEAR_TERMS;
   }
 
@@ -145,10 +126,7 @@ public final class Scratch {
     cachedBytes = 0;
     positions = 0;
     nearTerms = 0;
-    if (large) {
-      large = false;
-      LARGE_SEARCHES.release();
-    }
+    memory.clear();
   }
 
   /** Names all that has been taken so far. */

@@ -1,6 +1,6 @@
 package io.evenkeel.index.rank;
 
-import com.carrotsearch.hppc.LongIntHashMap;
+import io.evenkeel.index.match.SearchBudget;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.SortKey;
@@ -9,13 +9,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a {@link SortKey.NumberAsText}. */
 final class ByNumberAsText extends Measure {
+  /** The identity of a slot without a number. */
+  private static final long NONE = Long.MIN_VALUE;
+
   private final @Nullable NumberField field;
+  private final int slots;
+  private final SearchBudget budget;
 
-  /** From 1, in the order of meeting, since a long has no room for every number and for none. */
-  private final LongIntHashMap identities = new LongIntHashMap();
+  /** That of a slot whose number is {@link #NONE}, once one has been met. */
+  private long standIn = NONE;
 
-  ByNumberAsText(@Nullable NumberField field) {
+  ByNumberAsText(@Nullable NumberField field, int slots, SearchBudget budget) {
     this.field = field;
+    this.slots = slots;
+    this.budget = budget;
   }
 
   private @Nullable NumberField having(int slot) {
@@ -37,10 +44,37 @@ final class ByNumberAsText extends Measure {
   long identity(int slot) {
     NumberField numbers = having(slot);
     if (numbers == null) {
-      return 0;
+      return NONE;
     }
     long value = numbers.value(numbers.start(slot));
-    return identities.putOrAdd(value, identities.size() + 1, 0);
+    if (value == NONE && standIn == NONE) {
+      do {
+        standIn++;
+      } while (anyHas(numbers, standIn));
+    }
+    return value == NONE ? standIn : value;
+  }
+
+  private boolean anyHas(NumberField numbers, long number) {
+    budget.spend(slots / 8);
+    for (int slot = 0; slot < slots; slot++) {
+      if (having(slot) != null && numbers.value(numbers.start(slot)) == number) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  boolean places(int[] some, int count, long[] out) {
+    for (int i = 0; i < count; i++) {
+      NumberField numbers = having(some[i]);
+      out[i] = numbers == null ? NONE : numbers.value(numbers.start(some[i]));
+      if (numbers != null && out[i] == NONE) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override

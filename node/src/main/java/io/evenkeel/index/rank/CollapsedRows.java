@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** For a search that collapses: which row stands for each value of the last sort key. */
 final class CollapsedRows {
+  /** The ranks only save time, so they are forgotten when they are of more groups. */
+  private static final int MOST_RANKS = 1 << 14;
+
   private final Map<SortValue, Row> rows = new HashMap<>();
 
   /** The best rank offered so far for each group of the current segment, by its identity there. */
@@ -23,7 +26,7 @@ final class CollapsedRows {
    */
   @SuppressWarnings("ReferenceEquality") // Each segment has one source.
   boolean isOutranked(Row.Source source, int slot, long rank, long tieBreak) {
-    if (source != current) {
+    if (source != current || bestRanks.size() == MOST_RANKS) {
       current = source;
       bestRanks.clear();
       theirTieBreaks.clear();

@@ -15,7 +15,8 @@ abstract class Measure {
     return switch (key) {
       case SortKey.Score _ -> new ByScore();
       case SortKey.Numeric k -> new ByNumber(k, segment, query, scratch);
-      case SortKey.NumberAsText k -> new ByNumberAsText(segment.numbers(k.field()));
+      case SortKey.NumberAsText k ->
+          new ByNumberAsText(segment.numbers(k.field()), segment.size(), scratch.budget);
       case SortKey.Distance k -> new ByDistance(k, false, segment.numbers(k.field()), scratch);
       case SortKey.Distances k -> new ByDistances(k, false, segment, scratch);
       case SortKey.OnPlane k -> new ByDistances(k.distances(), true, segment, scratch);

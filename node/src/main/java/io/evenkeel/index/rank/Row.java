@@ -12,6 +12,8 @@ final class Row {
   /** A segment, and how each sort key is read in it. */
   record Source(ShownSegment shown, List<Measure> measures) {}
 
+  private static final int BYTES_PER_VALUE = 32;
+
   Source source;
   int slot;
   float score;
@@ -22,7 +24,7 @@ final class Row {
   long tieBreak;
   private final Scratch scratch;
   private @Nullable List<SortValue> values;
-  private int textBytes;
+  private int heldBytes;
 
   Row(Source source, Scratch scratch) {
     this.source = source;
@@ -40,9 +42,9 @@ final class Row {
 
   void forgetValues() {
     values = null;
-    if (textBytes > 0) {
-      scratch.hold(-textBytes);
-      textBytes = 0;
+    if (heldBytes > 0) {
+      scratch.hold(-heldBytes);
+      heldBytes = 0;
     }
   }
 
@@ -54,9 +56,9 @@ final class Row {
         var value = new SortValue(measure.number(slot, score), measure.text(slot));
         String text = value.text();
         values.add(value);
-        textBytes += text == null ? 0 : Character.BYTES * text.length();
+        heldBytes += BYTES_PER_VALUE + (text == null ? 0 : Character.BYTES * text.length());
       }
-      scratch.hold(textBytes);
+      scratch.hold(heldBytes);
     }
     return values;
   }

@@ -82,7 +82,8 @@ public final class KeywordNotes {
     return sent;
   }
 
-  private static FacetValue read(TermField field, int number) {
+  /** A keyword, of which no note is made. */
+  public static FacetValue read(TermField field, int number) {
     return new FacetValue(BytesRef.deepCopyOf(field.term(number, new BytesRefBuilder())).bytes);
   }
 

@@ -5,6 +5,8 @@ import org.apache.lucene.util.IntsRef;
 
 /** Room for one listing's term numbers, reused from one listing to the next. */
 public final class TokenBuffer {
+  private static final int MOST_KEPT = 1 << 18;
+
   private final IntsRef view = new IntsRef();
   private int[] own = IntsRef.EMPTY_INTS;
 
@@ -20,8 +22,9 @@ public final class TokenBuffer {
     return own;
   }
 
-  /** Lets go of the last view's array, which may be a delta's. */
+  /** Lets go of the last view's array, which may be a delta's, and of its own if that is long. */
   public void forget() {
+    own = own.length > MOST_KEPT ? IntsRef.EMPTY_INTS : own;
     view(own, 0, 0);
   }
 

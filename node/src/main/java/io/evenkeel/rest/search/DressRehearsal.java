@@ -220,16 +220,14 @@ public final class DressRehearsal {
     var unheard = new SlowLog(LONGEST.multipliedBy(2));
     var log = new SearchLog("", new Traffic("rehearsal"), unheard, coordination, searcher.clock());
     String secret = "/" + UUID.randomUUID() + "/";
+    var endpoints =
+        new SearchEndpoints(
+            searcher, log, new RecentSearches(), _ -> CompletableFuture.completedFuture(List.of()));
     Route route =
         Route.of(
                 "rehearsal",
                 Role.READ,
-                new SearchEndpoints(
-                        searcher,
-                        log,
-                        new RecentSearches(),
-                        _ -> CompletableFuture.completedFuture(List.of()))
-                    ::search)
+                request -> searcher.service().rehearse(() -> endpoints.search(request)))
             .on("POST", secret + "{index}")
             .body(SearchParser.MAX_BODY_BYTES);
     var script =
