@@ -5,6 +5,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ public interface ShareIndex {
     /** Starts to read what it must have from the disk. Null if there is nothing to wait for. */
     default @Nullable CompletableFuture<?> pageIn() {
       return null;
+    }
+
+    /** The owners of the shares that need that. */
+    default Set<Integer> pagedOutOwners() {
+      return Set.of();
     }
 
     /** What covers of this index cost the server, whichever shares the view has. */

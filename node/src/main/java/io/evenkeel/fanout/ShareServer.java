@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -229,6 +230,12 @@ public final class ShareServer {
     return completedFuture(answered);
   }
 
+  /** What is left to answer when a base cannot be paged in. The index reports why. */
+  private static List<Share> without(Set<Integer> owners, List<Share> shares) {
+    List<Share> left = shares.stream().filter(share -> !owners.contains(share.owner())).toList();
+    return left.size() < shares.size() ? left : List.of();
+  }
+
   /**
    * If a lease ends during the search, the answers cannot be unmixed, so it starts over without.
    */
@@ -241,11 +248,14 @@ public final class ShareServer {
     HeldViews.Loan loan = views.open(indexId, visit.asOf, shares, visit.ask.hold());
     CompletableFuture<?> pagedIn = loan.view.pageIn();
     if (pagedIn != null) {
+      Set<Integer> pagedOut = loan.view.pagedOutOwners();
       loan.close(); // The thread is free for other frames meanwhile.
-      return pagedIn.thenCompose(
-          _ ->
-              visit.desk.queue.onThread(
-                  () -> answer(visit, allowed(shares, indexId, visit.asOf), holds)));
+      return pagedIn
+          .handle((_, failure) -> failure == null ? shares : without(pagedOut, shares))
+          .thenCompose(
+              left ->
+                  visit.desk.queue.onThread(
+                      () -> answer(visit, allowed(left, indexId, visit.asOf), holds)));
     }
     var stillAllowed = new ArrayList<Share>(0);
     Supplier<CompletableFuture<@Nullable Answered>> searching =

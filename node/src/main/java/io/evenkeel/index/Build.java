@@ -50,7 +50,7 @@ public record Build(
           "the disk of "
               + map.server(self).name()
               + " has too little room for a second search index";
-    } else if (next.index.lacksMemory()) {
+    } else if (next.index.lacksMemory() || next.index.isMemoryFull()) {
       failure = map.server(self).name() + " has too little memory for a second search index";
     } else if (next.index.isFailing()) {
       failure = "the new search index keeps failing on " + map.server(self).name();

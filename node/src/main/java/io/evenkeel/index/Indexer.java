@@ -6,6 +6,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Burst;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.store.Listing;
@@ -56,7 +57,8 @@ final class Indexer implements AutoCloseable {
       Backlog.Room backlogs,
       Clock clock,
       Headroom headroom,
-      AtomicLong searchedAtNanos) {}
+      AtomicLong searchedAtNanos,
+      MemoryGauge memory) {}
 
   private final Edition edition;
   private final Parts parts;
@@ -74,10 +76,16 @@ final class Indexer implements AutoCloseable {
   private volatile boolean foldEnded;
   private volatile boolean folding;
   private volatile boolean lacksMemory;
-  private volatile boolean nearlyFull;
   private volatile Analysis.@Nullable Unreadable unreadable;
 
   private @Nullable StoreFollower follower;
+
+  /** Set while the index is closed for want of memory. */
+  private @Nullable Reopening reopening;
+
+  /** What the index took for each slot when it was last open, or 0. */
+  private double bytesPerSlot;
+
   private ClusterMap settling = ClusterMap.EMPTY;
   private long maintainAtNanos;
   private long settleAtNanos;
@@ -162,10 +170,6 @@ final class Indexer implements AutoCloseable {
     return lacksMemory;
   }
 
-  boolean isNearlyFull() {
-    return nearlyFull;
-  }
-
   /** Whether it has failed, and not had every group ready since. */
   boolean isBroken() {
     return broken;
@@ -191,13 +195,7 @@ final class Indexer implements AutoCloseable {
   private long work() throws IOException {
     StoreFollower current = follower();
     if (current == null) {
-      if (backlog.peek() != null) {
-        while (backlog.peek() != null) {
-          backlog.done(); // Every group will be reconciled.
-        }
-        publishNothing();
-      }
-      return NAP_NANOS;
+      return waitToOpen();
     }
     current.index().follow(parts.maps().current());
     indexChanges(current);
@@ -207,7 +205,6 @@ final class Indexer implements AutoCloseable {
     publishIfChanged(current);
     folding = current.index().isFolding();
     lacksMemory = current.index().lacksMemory();
-    nearlyFull = current.index().isNearlyFull();
     unreadable = current.unreadable();
     if (broken && current.unready().isEmpty()) {
       broken = false;
@@ -215,13 +212,36 @@ final class Indexer implements AutoCloseable {
     return backlog.peek() != null ? 0 : rest;
   }
 
+  private long waitToOpen() {
+    Reopening waiting = reopening;
+    if (backlog.peek() != null) {
+      for (var entry = backlog.peek(); entry != null; entry = backlog.peek()) {
+        if (waiting != null) {
+          waiting.missed(entry);
+        }
+        backlog.done(); // Every group will be reconciled.
+      }
+      publishNothing();
+    }
+    if (waiting == null) {
+      return NAP_NANOS;
+    }
+    waiting.count(clock.nowNanos() + SLICE_NANOS);
+    return waiting.isCounting() ? SLICE_NANOS / 10 : NAP_NANOS;
+  }
+
   private @Nullable StoreFollower follower() throws IOException {
     if (follower == null && clock.nowNanos() - retryAtNanos >= 0) {
+      if (reopening != null && !reopening.isDue()) {
+        retryAtNanos = clock.nowNanos() + NAP_NANOS;
+        return null;
+      }
       if (isFailing()) {
         LocalIndex.delete(parts.folder(), edition);
       }
       var index = new LocalIndex(parts.folder(), edition, parts.self(), this::folded, clock);
       follower = new StoreFollower(parts.self(), index, parts.records(), backlog);
+      stopReopening();
     }
     return follower;
   }
@@ -265,7 +285,11 @@ final class Indexer implements AutoCloseable {
     boolean resuming = needed.stream().anyMatch(current::isResuming);
     long rest = resuming ? 0 : rests.untilDueNanos(needed, map, started);
     // A fold that falls behind would hold up the changes of the groups that are being searched.
-    if (rest > 0 || current.index().isBehind()) {
+    // Deltas are larger than the bases that they become, so short memory waits for folds too.
+    Level memory = parts.memory().level();
+    if (rest > 0
+        || current.index().isBehind()
+        || (memory.isFull() && current.index().isFolding() && !resuming)) {
       return rest > 0 ? rest : Long.MAX_VALUE;
     }
     long cpuBefore = Platform.threadCpuNanos();
@@ -273,7 +297,7 @@ final class Indexer implements AutoCloseable {
     boolean worked =
         waiting.isEmpty()
             ? current.audit(map, clock, deadline)
-            : current.reconcile(map, clock, deadline);
+            : current.reconcile(map, memory != Level.EXHAUSTED, clock, deadline);
     rests.worked(Platform.threadCpuNanos() - cpuBefore, clock.nowNanos());
     return worked ? 0 : Long.MAX_VALUE;
   }
@@ -285,6 +309,7 @@ final class Indexer implements AutoCloseable {
       maintainAtNanos = now + MAINTAIN_NANOS;
       current.index().setSearched(now - parts.searchedAtNanos().get() < UNSEARCHED_NANOS);
       current.index().maintain();
+      weigh(current.index());
     }
     lag.foldsBehind(current.index().isBehind());
     if (now - settleAtNanos >= 0) {
@@ -295,6 +320,14 @@ final class Indexer implements AutoCloseable {
     }
     if (patrol.foundDamage(now)) {
       throw new IOException("a file of the search index is damaged");
+    }
+  }
+
+  private void weigh(LocalIndex index) throws NoMemoryException {
+    long needed = index.neededBytes();
+    bytesPerSlot = (double) needed / Math.max(1, index.slots());
+    if (!parts.memory().need(edition, needed, clock.nowNanos())) {
+      throw new NoMemoryException(needed);
     }
   }
 
@@ -337,13 +370,20 @@ final class Indexer implements AutoCloseable {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.
   private void failed(Throwable cause) {
     broken = true;
-    if (!(cause instanceof NoMemoryException)) {
+    boolean forMemory =
+        cause instanceof NoMemoryException
+            || (cause instanceof NoRoomException
+                && follower != null
+                && follower.index().lacksMemory());
+    if (!forMemory) {
       LOG.error(
           "indexing failed; the search index will be checked against the record store", cause);
-    } else if (!lacksMemory) {
+      stopReopening();
+    } else if (reopening == null) {
       LOG.warn("{}, so other servers answer for this one until it has", cause.getMessage());
-      lacksMemory = true;
+      reopening = new Reopening(edition, parts, backlog, follower == null ? 0 : bytesPerSlot);
     }
+    lacksMemory = forMemory;
     retryAtNanos = clock.nowNanos() + Math.min(failures, 30) * NAP_NANOS;
     if (cause instanceof StoreException
         || cause instanceof NoRoomException
@@ -361,6 +401,14 @@ final class Indexer implements AutoCloseable {
       follower.close();
       follower = null;
     }
+    parts.memory().need(edition, 0, clock.nowNanos());
+  }
+
+  private void stopReopening() {
+    if (reopening != null) {
+      reopening.close();
+      reopening = null;
+    }
   }
 
   @Override
@@ -368,6 +416,7 @@ final class Indexer implements AutoCloseable {
     closed = true;
     wake();
     ended.join();
+    stopReopening();
     closeFollower();
   }
 }

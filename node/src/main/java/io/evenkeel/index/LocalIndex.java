@@ -4,6 +4,8 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.cursors.IntCursor;
 import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.BaseSizes;
+import io.evenkeel.index.base.NoMemoryException;
 import io.evenkeel.index.base.SlotContents;
 import io.evenkeel.index.segment.GroupFilter;
 import io.evenkeel.index.segment.Identity;
@@ -24,7 +26,6 @@ import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -50,11 +51,6 @@ final class LocalIndex implements AutoCloseable {
 
   private static final int SERVED = 0;
 
-  /** Memory should have room for the index to grow by this part. */
-  private static final int GROWTH_ONE_IN = 20;
-
-  private static final long WEIGHING_NANOS = Duration.ofSeconds(10).toNanos();
-
   private final Edition edition;
   private final int self;
   private final Clock clock;
@@ -62,8 +58,6 @@ final class LocalIndex implements AutoCloseable {
   private final List<Shelf> standby;
   private final List<Shelf> shelves;
   private long servedChanges;
-  private long weighAtNanos;
-  private boolean nearlyFull;
   private boolean changed = true;
   private boolean searched;
 
@@ -81,14 +75,12 @@ final class LocalIndex implements AutoCloseable {
     Path folder = folderOf(serversFolder, edition);
     // An earlier release, if the server is taken back to it, would trust this file over the store.
     Files.deleteIfExists(folder.resolve("checkpoint"));
-    Path parent = folder.resolve("standby");
-    List<Path> paths =
-        IntStream.range(0, STANDBY_SHELVES).mapToObj(i -> parent.resolve("" + i)).toList();
-    deleteAllBut(parent, paths);
-    Path ofServed = folder.resolve("served");
-    Base.requireRoomForAll(
-        Stream.concat(Stream.of(ofServed), paths.stream().limit(STANDBY_SHELVES - COLD_SHELVES))
-            .toList());
+    List<Path> paths = shelfFolders(folder);
+    deleteAllBut(folder.resolve("standby"), paths);
+    long bytes = bytesToOpen(serversFolder, edition);
+    if (bytes > 0 && !Base.fits(bytes)) {
+      throw new NoMemoryException(bytes);
+    }
     long now = clock.nowNanos();
     var standbyRate = new ChangeRate(now);
     var opened = new Shelf[1 + STANDBY_SHELVES];
@@ -100,7 +92,7 @@ final class LocalIndex implements AutoCloseable {
             i -> {
               opened[i] =
                   new Shelf(
-                      i == SERVED ? ofServed : paths.get(i - 1),
+                      paths.get(i),
                       FoldPolicy.of(i == SERVED, self + Math.max(0, i - 1)),
                       i == SERVED ? new ChangeRate(now) : standbyRate,
                       wake,
@@ -114,11 +106,37 @@ final class LocalIndex implements AutoCloseable {
       Stream.of(opened).filter(Objects::nonNull).forEach(Shelf::close);
       throw e;
     }
-    weighAtNanos = now;
     shelves = List.of(opened);
     served = opened[SERVED];
     standby = shelves.subList(1, opened.length);
     servedChanges = clock.nowNanos();
+  }
+
+  /** By the shelves' numbers. */
+  private static List<Path> shelfFolders(Path folder) {
+    return IntStream.rangeClosed(0, STANDBY_SHELVES)
+        .mapToObj(
+            i -> i == SERVED ? folder.resolve("served") : folder.resolve("standby/" + (i - 1)))
+        .toList();
+  }
+
+  /** The memory that the index's files would take. */
+  static long bytesToOpen(Path serversFolder, Edition edition) throws IOException {
+    List<Path> folders = shelfFolders(folderOf(serversFolder, edition));
+    long bytes = 0;
+    for (Path warm : folders.subList(0, folders.size() - COLD_SHELVES)) {
+      bytes += BaseSizes.bytesIn(warm);
+    }
+    return bytes;
+  }
+
+  /** About how many listings they have. It reads a large file of each shelf. */
+  static long slotsInFiles(Path serversFolder, Edition edition) throws IOException {
+    long slots = 0;
+    for (Path folder : shelfFolders(folderOf(serversFolder, edition))) {
+      slots += BaseSizes.slotsIn(folder);
+    }
+    return slots;
   }
 
   static Path folderOf(Path serversFolder, Edition edition) {
@@ -295,25 +313,31 @@ final class LocalIndex implements AutoCloseable {
     for (Shelf shelf : shelves) {
       changed |= shelf.page(residenceOf(shelf), clock.nowNanos());
     }
-    if (clock.nowNanos() - weighAtNanos >= 0) {
-      weighAtNanos = clock.nowNanos() + WEIGHING_NANOS;
-      nearlyFull = cannotGrow();
-    }
   }
 
-  private boolean cannotGrow() {
+  /** The memory that it takes once it is searched. Cold bases are paged in one at a time. */
+  long neededBytes() {
     long needed = 0;
-    long toFoldCold = 0;
-    for (Shelf shelf : shelves) {
-      for (Segment base : basesOn(shelf).toList()) {
-        if (residenceOf(shelf) == Residence.ON_DISK) {
-          toFoldCold = Math.max(toFoldCold, base.isResident() ? 0 : base.bytes());
+    long largestCold = 0;
+    for (int shelf = 0; shelf < shelves.size(); shelf++) {
+      for (LiveSegment live : shelves.get(shelf).segments()) {
+        long bytes = live.segment().bytesToSearch();
+        if (isCold(shelf) && live.segment() instanceof Base) {
+          largestCold = Math.max(largestCold, bytes);
         } else {
-          needed += base.bytes() / GROWTH_ONE_IN + (base.isResident() ? 0 : base.bytes());
+          needed += bytes;
         }
       }
     }
-    return needed + toFoldCold > 0 && !Base.fits(needed + toFoldCold);
+    return needed + largestCold;
+  }
+
+  /** How many slots its segments have, live or dead. */
+  long slots() {
+    return shelves()
+        .flatMap(shelf -> shelf.segments().stream())
+        .mapToLong(live -> live.segment().size())
+        .sum();
   }
 
   private Residence residenceOf(Shelf shelf) {
@@ -330,10 +354,6 @@ final class LocalIndex implements AutoCloseable {
     return shelf > STANDBY_SHELVES - COLD_SHELVES;
   }
 
-  private static Stream<Segment> basesOn(Shelf shelf) {
-    return shelf.segments().stream().map(LiveSegment::segment).filter(Base.class::isInstance);
-  }
-
   /** Whether its segments have changed since this was last called. */
   boolean takeChanged() {
     boolean was = changed;
@@ -343,11 +363,6 @@ final class LocalIndex implements AutoCloseable {
 
   boolean isBehind() {
     return shelves().anyMatch(Shelf::isBehind);
-  }
-
-  /** Whether a fold would soon have to wait for memory. */
-  boolean isNearlyFull() {
-    return nearlyFull;
   }
 
   boolean lacksMemory() {

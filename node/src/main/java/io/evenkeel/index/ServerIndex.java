@@ -7,6 +7,7 @@ import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.LogPoint;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -154,8 +155,19 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
     return indexer.isFailing();
   }
 
-  boolean isNearlyFull() {
-    return indexer.isNearlyFull();
+  /** Whether the memory of all the server's indexes is full. */
+  boolean isMemoryFull() {
+    return parts.memory().level().isFull();
+  }
+
+  /** The servers whose listings are in bases that memory has no room to page in. */
+  Set<Integer> ownersBeyondMemory() {
+    Snapshot acquired = acquire();
+    try {
+      return acquired.ownersBeyondMemory();
+    } finally {
+      acquired.release();
+    }
   }
 
   boolean lacksMemory() {

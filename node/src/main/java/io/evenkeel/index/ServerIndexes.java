@@ -8,6 +8,7 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ShapeCache;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
@@ -106,7 +107,8 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
             new Backlog.Room(BACKLOG_BYTES),
             Platform::nanoTime,
             headroom,
-            never));
+            never,
+            new MemoryGauge()));
   }
 
   static ServerIndexes start(Indexer.Parts parts) {
@@ -150,8 +152,12 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     ClusterMap map = parts.maps().current();
     List<Group> own = servedGroups.in(map);
     List<Unsearchable.Copy> copies = new ArrayList<>();
+    List<Unsearchable.PagedOut> pagedOut = new ArrayList<>();
     searched.forEach(
         (indexId, feed) -> {
+          for (int owner : feed.index.ownersBeyondMemory()) {
+            pagedOut.add(new Unsearchable.PagedOut(parts.self(), indexId, owner));
+          }
           for (Group group : own) {
             // The map has a split a moment before the store does.
             int held =
@@ -164,13 +170,19 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
             }
           }
         });
-    return new Unsearchable(copies);
+    return new Unsearchable(copies, pagedOut);
   }
 
   /** Whether an index is closed, or cannot grow much, for want of memory. */
   public boolean lacksMemory() {
-    return feeds.values().stream()
-        .anyMatch(feed -> feed.index.lacksMemory() || feed.index.isNearlyFull());
+    return parts.memory().level() != DiskSpace.Level.AMPLE
+        || feeds.values().stream().anyMatch(feed -> feed.index.lacksMemory());
+  }
+
+  @Override
+  public DiskSpace.Level memory() {
+    DiskSpace.Level level = parts.memory().level();
+    return level == DiskSpace.Level.AMPLE && lacksMemory() ? DiskSpace.Level.LOW : level;
   }
 
   /** Reads this server's shares of an index as of a map. Their segments must not escape. */

@@ -11,8 +11,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An index as it was between two changes. Thread-safe, and closed by its last user. */
@@ -186,6 +188,16 @@ final class Snapshot {
   private static boolean answers(long generation, int group, GroupProgress mark, Backlog backlog) {
     boolean movesPending = backlog.heard(group).generation() > mark.generation();
     return generation >= mark.floor() && !(movesPending && generation > mark.generation());
+  }
+
+  Set<Integer> ownersBeyondMemory() {
+    return segments.stream()
+        .filter(live -> live.liveCount() > 0)
+        .map(LiveSegment::segment)
+        .filter(segment -> !segment.isResident() && !Base.fits(segment.bytes()))
+        .flatMap(segment -> segment.roles().stream())
+        .map(role -> role.owner().server())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Its bases, each of which the caller must release. */

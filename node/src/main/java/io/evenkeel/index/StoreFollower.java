@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,10 +197,19 @@ final class StoreFollower implements AutoCloseable {
         .toList();
   }
 
-  /** Reconciles waiting groups until the deadline. Returns whether there was anything to do. */
-  boolean reconcile(ClusterMap map, Clock clock, long deadlineNanos) throws IOException {
+  /**
+   * Reconciles waiting groups until the deadline. Returns whether there was anything to do.
+   *
+   * @param mayGrow if not, it leaves those that are new here and that no search needs, since they
+   *     could close the index for all the others
+   */
+  boolean reconcile(ClusterMap map, boolean mayGrow, Clock clock, long deadlineNanos)
+      throws IOException {
+    IntPredicate wanted =
+        group -> mayGrow || isResuming(group) || map.serves(self, map.group(group));
     boolean worked = false;
     do {
+      beginMore(map, wanted);
       if (!reconcileSome(map, clock, deadlineNanos)) {
         return worked;
       }
@@ -212,7 +222,6 @@ final class StoreFollower implements AutoCloseable {
   private boolean reconcileSome(ClusterMap map, Clock clock, long deadlineNanos)
       throws IOException {
     unreadable = null;
-    beginMore(map);
     List<Reconciliation> all = List.copyOf(reconciling.values());
     var advanced = new AtomicBoolean();
     if (!all.isEmpty() && analysis.follow(map)) {
@@ -252,9 +261,9 @@ final class StoreFollower implements AutoCloseable {
   }
 
   /** It begins one at most, since that reads every slot. */
-  private void beginMore(ClusterMap map) {
+  private void beginMore(ClusterMap map, IntPredicate wanted) {
     for (Reconciliation work : List.copyOf(reconciling.values())) {
-      if (isWaiting(work.group())) {
+      if (isWaiting(work.group()) || !wanted.test(work.group())) {
         marks.remove(work.group());
         stopReconciling(work);
       }
@@ -263,6 +272,7 @@ final class StoreFollower implements AutoCloseable {
       backlog.groups().stream()
           .filter(
               group -> isWaiting(group) && !backlog.isUnborn(group) && group < map.groups().size())
+          .filter(wanted::test)
           .filter(
               group -> reconciling.keySet().stream().noneMatch(other -> areKin(group, other, map)))
           .min(

@@ -9,8 +9,11 @@ import io.evenkeel.query.result.AnswerWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +77,15 @@ public final class View implements AutoCloseable {
       }
     }
     return all;
+  }
+
+  /** The owners of the shares that it cannot search until it has been paged in. */
+  public Set<Integer> pagedOutOwners() {
+    return scope.segments().stream()
+        .filter(shown -> !shown.segment().isResident())
+        .flatMap(
+            shown -> IntStream.range(0, shown.segment().roles().size()).map(shown.owners()).boxed())
+        .collect(Collectors.toSet());
   }
 
   /**

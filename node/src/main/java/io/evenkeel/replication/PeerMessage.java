@@ -2,7 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.Trace.Sent;
-import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.store.Disk;
@@ -10,6 +10,7 @@ import io.evenkeel.store.Flaw;
 import io.evenkeel.store.GroupRepair;
 import io.evenkeel.store.GroupSlice;
 import io.evenkeel.store.GroupState;
+import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.wire.Since;
@@ -30,6 +31,7 @@ public sealed interface PeerMessage extends Message {
    * @param exitSecret that of the sender's {@link ExitWatch}, if it has one
    * @param late the sender's neighbours that have lately missed heartbeats
    * @param idlePercent how idle the sender's machine has lately been, if that is known
+   * @param memory the room for the sender's search indexes
    */
   record Heartbeat(
       Replica from,
@@ -40,13 +42,15 @@ public sealed interface PeerMessage extends Message {
       boolean wantsAnswer,
       Health health,
       float headroom,
-      DiskSpace.Level space,
+      Level space,
       @Since(16) Boolean stuck,
       @Since(17) @Nullable Long exitSecret,
       @Since(17) List<Integer> late,
-      @Since(17) @Nullable Integer idlePercent)
+      @Since(17) @Nullable Integer idlePercent,
+      @Since(IndexProgress.MEMORY_LEVEL) Level memory)
       implements PeerMessage, SignOfLife {
     public Heartbeat {
+      memory = Objects.requireNonNullElse(memory, Level.AMPLE);
       stuck = Boolean.TRUE.equals(stuck);
       late = Objects.requireNonNullElse(late, List.of());
     }

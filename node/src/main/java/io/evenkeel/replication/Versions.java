@@ -158,6 +158,9 @@ public final class Versions {
   }
 
   private static WriteResult passedOver(WriteOp op, Receipt.Item item) {
+    if (item.equals(Receipt.Item.MEMORY_FULL)) {
+      return WriteErrors.MEMORY_FULL;
+    }
     if (item.version() != Receipt.Item.LATE.version()) {
       return item.equals(Receipt.Item.DISK_FULL) ? WriteErrors.DISK_FULL : WriteErrors.DEFERRED;
     }

@@ -34,6 +34,12 @@ public final class WriteErrors {
           "cluster_block_exception",
           "the disk of one of the listing's servers is full, and the cluster's health names it; the write was not applied");
 
+  public static final WriteResult.Failed MEMORY_FULL =
+      new WriteResult.Failed(
+          429,
+          "cluster_block_exception",
+          "the search index fills the memory of one of the listing's servers, and the cluster's health names it; the write was not applied");
+
   /** Its index has had a seal for as long as a write waits. */
   public static final WriteResult.Failed SEALED =
       new WriteResult.Failed(
@@ -45,7 +51,7 @@ public final class WriteErrors {
 
   /** Whether a bulk's later writes of that id are refused in the same way, and its others go on. */
   public static boolean refusesOneId(WriteResult result) {
-    return result.equals(LATE) || result.equals(DISK_FULL);
+    return result.equals(LATE) || result.equals(DISK_FULL) || result.equals(MEMORY_FULL);
   }
 
   public static WriteResult.Failed unavailable(String reason) {

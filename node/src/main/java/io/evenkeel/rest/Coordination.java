@@ -157,7 +157,7 @@ public final class Coordination {
     Health health = health(map, silent, mayBeRunning(waiting.join())).withPartialIndexes(partial);
     health = health.withStuck(map, roll.troubles(Stuck.class).stream().map(Stuck::server).toList());
     health = health.withCold(map, roll.troubles(Cold.class).stream().map(Cold::server).toList());
-    health = troubles.addMemoryTo(troubles.addUnsearchableTo(health, map));
+    health = troubles.addMemoryTo(troubles.addUnsearchableTo(health, map), map);
     for (Lapse lapse : roll.troubles(Lapse.class)) {
       health = health.with(Health.Status.YELLOW, lapse.problem(map));
     }

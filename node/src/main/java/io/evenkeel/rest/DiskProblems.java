@@ -1,7 +1,6 @@
 package io.evenkeel.rest;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Group;
 import io.evenkeel.map.Health;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DiskSpace.Level;
@@ -10,10 +9,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Puts what servers say of their disks into the cluster's health. */
 record DiskProblems(List<DiskReport> reports) {
@@ -32,9 +29,7 @@ record DiskProblems(List<DiskReport> reports) {
   Health addTo(Health health, ClusterMap map) {
     var levels = new HashMap<String, Level>();
     reports.forEach(each -> levels.put(each.server(), each.space().level()));
-    boolean refusing =
-        levels.containsValue(Level.FULL)
-            && map.groups().stream().anyMatch(group -> refuses(group, map, levels));
+    boolean refusing = DiskReport.refusesGrowth(map, levels);
     Health all =
         add(
             health,
@@ -74,17 +69,6 @@ record DiskProblems(List<DiskReport> reports) {
       String problem) {
     List<String> names = reports.stream().filter(which).map(name).sorted().toList();
     return names.isEmpty() ? health : health.with(best, problem.formatted(Health.names(names)));
-  }
-
-  /** A group with ample room on two machines evicts its full members instead. */
-  private static boolean refuses(Group group, ClusterMap map, Map<String, Level> levels) {
-    Map<Level, List<Integer>> byLevel =
-        map.serving(group).stream()
-            .collect(
-                Collectors.groupingBy(
-                    id -> levels.getOrDefault(map.server(id).name(), Level.AMPLE)));
-    return byLevel.containsKey(Level.FULL)
-        && map.machinesOf(byLevel.getOrDefault(Level.AMPLE, List.of())) < 2;
   }
 
   private static String usage(DiskReport report) {

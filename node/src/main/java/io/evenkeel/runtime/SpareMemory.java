@@ -1,24 +1,36 @@
 package io.evenkeel.runtime;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
- * How much more memory the process can take, and still leave a <em>reserve</em> on its machine, in
- * each of its control groups and within its own limit. Cached files count as free. Thread-safe.
+ * How much more memory the process can take, and still leave room for its heap to grow and a
+ * <em>reserve</em>: on its machine, in each of its control groups and within its own limit. Cached
+ * files count as free. Thread-safe.
  *
  * @param root the folder that has {@code proc} and {@code sys}
  * @param limitBytes for a process that shares its machine and has no control group, or 0
+ * @param heapToCome how much more memory the heap may yet take
  */
-public record SpareMemory(Path root, long limitBytes) {
+public record SpareMemory(Path root, long limitBytes, LongSupplier heapToCome) {
   public static final SpareMemory OF_PROCESS =
-      new SpareMemory(Path.of("/"), Long.getLong("evenkeel.memoryMiB", 0) << 20);
+      new SpareMemory(
+          Path.of("/"), Long.getLong("evenkeel.memoryMiB", 0) << 20, SpareMemory::heapToComeHere);
 
-  private static final long LEAST_RESERVE_BYTES =
-      Long.getLong("evenkeel.memoryReserveMiB", 256) << 20;
+  public static final long RESERVE_BYTES = Long.getLong("evenkeel.memoryReserveMiB", 256) << 20;
+
+  /** The first version of control groups writes nearly the largest long for no limit. */
+  private static final long NO_LIMIT_BYTES = 1L << 62;
+
+  private record Limit(long bytes, long usedBytes) {}
 
   /** Where one version of control groups has its figures. */
   private record Layout(String folder, List<String> limits, String usage, String statPrefix) {}
@@ -34,60 +46,80 @@ public record SpareMemory(Path root, long limitBytes) {
   private static final Layout V2 =
       new Layout("sys/fs/cgroup", List.of("memory.max", "memory.high"), "memory.current", "");
 
-  public SpareMemory(Path root) {
-    this(root, 0);
+  /** A heap takes a page only when it first uses it, however large it has been made. */
+  private static long heapToComeHere() {
+    long everUsed =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP)
+            .mapToLong(pool -> pool.getPeakUsage().getUsed())
+            .sum();
+    Runtime runtime = Runtime.getRuntime();
+    return runtime.maxMemory() - Math.min(runtime.totalMemory(), everUsed);
+  }
+
+  /** The tightest of the limits, whatever is in use. */
+  public long mostBytes() {
+    return limits().stream().mapToLong(Limit::bytes).min().orElseThrow();
   }
 
   /** With a reserve of a tenth, or more. It is negative once some of a reserve is in use. */
   public long bytes() {
-    return bytes(total -> Math.max(LEAST_RESERVE_BYTES, total / 10));
+    return bytes(total -> Math.max(RESERVE_BYTES, total / 10));
   }
 
-  /** The same with the least reserve, for what the process cannot do without. */
+  /** The same with half of the least reserve, for what the process cannot do without. */
   public long lastBytes() {
-    return bytes(_ -> LEAST_RESERVE_BYTES);
+    return bytes(_ -> RESERVE_BYTES / 2);
   }
 
   private long bytes(LongUnaryOperator reserveOf) {
+    return limits().stream()
+            .mapToLong(limit -> limit.bytes - limit.usedBytes - reserveOf.applyAsLong(limit.bytes))
+            .min()
+            .orElseThrow()
+        - heapToCome.getAsLong();
+  }
+
+  private List<Limit> limits() {
+    List<Limit> limits = new ArrayList<>();
     List<String> machine = lines(root.resolve("proc/meminfo"));
-    long spare =
-        (number(machine, "MemAvailable:") << 10)
-            - reserveOf.applyAsLong(number(machine, "MemTotal:") << 10);
+    long total = number(machine, "MemTotal:") << 10;
+    limits.add(new Limit(total, total - (number(machine, "MemAvailable:") << 10)));
     if (limitBytes > 0) {
       long used = number(lines(root.resolve("proc/self/status")), "RssAnon:") << 10;
-      spare = Math.min(spare, limitBytes - used - reserveOf.applyAsLong(limitBytes));
+      limits.add(new Limit(limitBytes, used));
     }
     for (String line : lines(root.resolve("proc/self/cgroup"))) {
       String[] parts = line.split(":", 3);
-      if (parts[1].isEmpty() || parts[1].equals("memory")) {
+      if (parts[1].isEmpty() || List.of(parts[1].split(",", -1)).contains("memory")) {
         Layout layout = parts[1].isEmpty() ? V2 : V1;
         Path top = root.resolve(layout.folder);
         for (Path group = top.resolve(parts[2].substring(1));
             group != null && group.startsWith(top);
             group = group.getParent()) {
-          spare = Math.min(spare, spareIn(group, layout, reserveOf));
+          limitOf(group, layout).ifPresent(limits::add);
         }
       }
     }
-    return spare;
+    return limits;
   }
 
-  private static long spareIn(Path group, Layout layout, LongUnaryOperator reserveOf) {
+  private static Optional<Limit> limitOf(Path group, Layout layout) {
     long limit =
         layout.limits.stream()
             .mapToLong(file -> number(lines(group.resolve(file)), ""))
-            .filter(set -> set > 0)
+            .filter(set -> set > 0 && set < NO_LIMIT_BYTES)
             .min()
             .orElse(0);
     if (limit == 0) {
-      return Long.MAX_VALUE;
+      return Optional.empty();
     }
     List<String> stat = lines(group.resolve("memory.stat"));
     long cached =
         number(stat, layout.statPrefix + "active_file ")
             + number(stat, layout.statPrefix + "inactive_file ");
     long used = Math.max(0, number(lines(group.resolve(layout.usage)), "") - cached);
-    return limit - used - reserveOf.applyAsLong(limit);
+    return Optional.of(new Limit(limit, used));
   }
 
   /** The number in the first line that starts so, or 0 if there is none. */

@@ -68,12 +68,11 @@ public record IndexedServer(ServerIndexes index, ServerWiring wiring) implements
     wiring.replication().history().keepAfter(() -> Shipper.shippedMillis(host.maps().current()));
     wiring.findTroublesWith(
         () ->
-            new Troubles(
+            Troubles.of(
+                host.maps().current().server(self.server()).name(),
                 index.unsearchable(),
                 disks.get(),
-                index.lacksMemory()
-                    ? List.of(host.maps().current().server(self.server()).name())
-                    : List.of()));
+                index.memory()));
     Redefiner.start(
         new Redefiner.Parts(
             host.threads().loop("redefiner"),

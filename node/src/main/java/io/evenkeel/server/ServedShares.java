@@ -14,6 +14,7 @@ import io.evenkeel.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ final class ServedShares implements ShareIndex {
     @Override
     public @Nullable CompletableFuture<?> pageIn() {
       return view.pageIn();
+    }
+
+    @Override
+    public Set<Integer> pagedOutOwners() {
+      return view.pagedOutOwners();
     }
 
     @Override

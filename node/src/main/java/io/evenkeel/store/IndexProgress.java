@@ -1,6 +1,7 @@
 package io.evenkeel.store;
 
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.runtime.DiskSpace;
 import java.util.Collection;
 import java.util.Set;
 
@@ -8,6 +9,9 @@ import java.util.Set;
  * How far the search indexes have followed the record store. Every method is cheap and thread-safe.
  */
 public interface IndexProgress {
+  /** From this feature level, servers tell of their {@link #memory}, and groups go by it. */
+  int MEMORY_LEVEL = 18;
+
   /** The position of a group that has been reset and not yet reconciled. */
   long NOT_READY = -1;
 
@@ -68,6 +72,14 @@ public interface IndexProgress {
    */
   default Set<Long> broken() {
     return Set.of();
+  }
+
+  /**
+   * The room for the indexes to grow in. One that is closed takes no more, so it makes this low but
+   * never full.
+   */
+  default DiskSpace.Level memory() {
+    return DiskSpace.Level.AMPLE;
   }
 
   /** Runs the task, on any thread, whenever a position advances or the index keeps up again. */

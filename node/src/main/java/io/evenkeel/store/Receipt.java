@@ -13,6 +13,9 @@ public record Receipt(RequestId request, List<Item> items) {
 
     /** Passed over for good, since a member has no room for it. */
     public static final Item DISK_FULL = new Item(Fate.DEFERRED, 2, 0, 0);
+
+    /** The same, where it is a member's memory that has none. */
+    public static final Item MEMORY_FULL = new Item(Fate.DEFERRED, 2, 1, 0);
   }
 
   /** What a write did. */

@@ -1,9 +1,11 @@
 package io.evenkeel.vitals;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DiskSpace;
+import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.store.SetAside;
@@ -11,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -83,5 +86,22 @@ public record DiskReport(
                 .map(reply -> reply.handle((report, _) -> Stream.ofNullable(report).toList()))
                 .toList())
         .thenApply(all -> all.stream().flatMap(List::stream).toList());
+  }
+
+  /** Whether some group takes only deletes, if the named servers' disks or memory are so full. */
+  public static boolean refusesGrowth(ClusterMap map, Map<String, Level> levels) {
+    return levels.containsValue(Level.FULL)
+        && map.groups().stream().anyMatch(group -> refuses(group, map, levels));
+  }
+
+  /** A group with ample room on two machines evicts its full members instead. */
+  private static boolean refuses(Group group, ClusterMap map, Map<String, Level> levels) {
+    Map<Level, List<Integer>> byLevel =
+        map.serving(group).stream()
+            .collect(
+                Collectors.groupingBy(
+                    id -> levels.getOrDefault(map.server(id).name(), Level.AMPLE)));
+    return byLevel.containsKey(Level.FULL)
+        && map.machinesOf(byLevel.getOrDefault(Level.AMPLE, List.of())) < 2;
   }
 }

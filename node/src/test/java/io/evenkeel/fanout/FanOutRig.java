@@ -252,6 +252,11 @@ final class FanOutRig {
       }
 
       @Override
+      public Set<Integer> pagedOutOwners() {
+        return shares.stream().map(Share::owner).filter(owner -> owner != self).collect(toSet());
+      }
+
+      @Override
       public CoverCost coverCost() {
         return coverCost;
       }

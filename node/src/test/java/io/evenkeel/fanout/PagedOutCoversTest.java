@@ -48,4 +48,16 @@ final class PagedOutCoversTest {
 
     rig.assertComplete(rig.search(LIMIT));
   }
+
+  @Test
+  void aServerThatCannotReadThemStillAnswersForItsOwnShares() {
+    rig.pagingIn.put(1, CompletableFuture.failedFuture(new IOException("no room")));
+    rig.pagingIn.put(2, CompletableFuture.failedFuture(new IOException("no room")));
+    rig.search(Duration.ofSeconds(20)); // Covers now travel with their own shares.
+
+    Answer answer = rig.search(Duration.ofSeconds(20));
+
+    rig.assertExactlyOnce(answer);
+    assertThat(answer.coverage().missing()).containsOnly(OWNER);
+  }
 }

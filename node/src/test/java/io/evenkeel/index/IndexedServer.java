@@ -111,7 +111,8 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
                 new Backlog.Room(backlogLimitBytes),
                 () -> System.nanoTime() + skippedNanos,
                 new Headroom(),
-                new AtomicLong(System.nanoTime() - Duration.ofDays(1).toNanos())));
+                new AtomicLong(System.nanoTime() - Duration.ofDays(1).toNanos()),
+                new MemoryGauge()));
     IntStream.range(0, openedGroups).forEach(index::reset);
     return this;
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.BaseMemory;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +66,27 @@ class LoadResidenceTest {
     settle(Duration.ofSeconds(30));
 
     assertThat(residence(index.standby())).containsExactly(true);
+  }
+
+  @Test
+  void itCountsAsNeededAndIsReportedWhileItWouldNotFit() {
+    long onDisk =
+        index.standby().stream()
+            .filter(live -> !live.segment().isResident())
+            .mapToLong(live -> live.segment().bytes())
+            .sum();
+    assertThat(index.neededBytes())
+        .isGreaterThan(onDisk + index.served().segments().getFirst().segment().bytes());
+
+    var snapshot = new Snapshot(1, index.served(), index.standby(), Map.of(), false);
+    assertThat(snapshot.ownersBeyondMemory()).isEmpty();
+    Runnable restore = BaseMemory.exhaust();
+    try {
+      assertThat(snapshot.ownersBeyondMemory()).containsExactly(1);
+    } finally {
+      restore.run();
+      snapshot.release();
+    }
   }
 
   @Test

@@ -3,6 +3,9 @@ package io.evenkeel.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Replica;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.store.Change;
@@ -13,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -36,7 +40,7 @@ class ReconciliationTest {
         IntStream.range(0, IDS).forEach(_ -> write(store, random)); // The index misses these.
         IntStream.range(0, IndexedServer.GROUPS).forEach(backlog::reset);
         // With the deadline always past, each call checks one listing.
-        while (follower.reconcile(store.current(), () -> 0, 0)) {
+        while (follower.reconcile(store.current(), true, () -> 0, 0)) {
           apply(write(store, random), follower, store);
           follower.flush();
         }
@@ -54,12 +58,37 @@ class ReconciliationTest {
         new StoreFollower(
             0, new LocalIndex(folder, new Edition(1, 0), 0, () -> {}, () -> 0), store, backlog)) {
       IntStream.range(0, IndexedServer.GROUPS).forEach(backlog::reset);
-      follower.reconcile(store.current(), () -> 0, 1);
+      follower.reconcile(store.current(), true, () -> 0, 1);
       for (int i = 0; i < 10 * IDS; i++) {
         apply(write(store, random), follower, store);
       }
       follower.flush();
       assertAgrees(follower.snapshot(), store);
+    }
+  }
+
+  @Test
+  void withNoMemoryLeftAServerIndexesNoGroupThatItHasYetToJoin() throws IOException {
+    var store = new IndexedServer(folder, Sample.MAPPINGS);
+    var random = new Random(1);
+    IntStream.range(0, IDS).forEach(_ -> write(store, random));
+    ClusterMap map = store.current();
+    List<Integer> members = IndexedServer.SERVERS;
+    List<Replica> others = List.of(new Replica(1, 1), new Replica(2, 1));
+    List<Group> groups =
+        map.groups().stream()
+            .map(each -> new Group(each.id(), 1, 1, members, others, members, 1, members, 0))
+            .toList();
+    var joining = new ClusterMap(2, map.servers(), groups, map.indexes(), List.of());
+    var index = new LocalIndex(folder, new Edition(1, 0), 0, () -> {}, () -> 0);
+    try (var follower = new StoreFollower(0, index, store, backlog)) {
+      IntStream.range(0, IndexedServer.GROUPS).forEach(backlog::reset);
+
+      assertThat(follower.reconcile(joining, false, () -> 0, 1)).isFalse();
+      assertThat(index.slots()).isZero();
+
+      follower.reconcile(joining, true, () -> 0, 1);
+      assertThat(follower.unready()).isEmpty();
     }
   }
 

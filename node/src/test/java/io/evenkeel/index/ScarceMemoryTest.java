@@ -1,13 +1,17 @@
 package io.evenkeel.index;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.base.BaseMemory;
+import io.evenkeel.runtime.DiskSpace.Level;
+import io.evenkeel.runtime.SpareMemory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +80,49 @@ class ScarceMemoryTest extends OneIndexedServer {
 
     giveMemoryBack.run();
     await(() -> !server.indexes().lacksMemory());
+  }
+
+  @Test
+  void aClosedIndexOpensOnceEnoughOfItsListingsHaveBeenDeleted() throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    server.close();
+    long bytes = LocalIndex.bytesToOpen(folder, Edition.searched(server.info()));
+    assertThat(LocalIndex.slotsInFiles(folder, Edition.searched(server.info())))
+        .isBetween(FOLDED / 2L, 2L * FOLDED);
+
+    giveMemoryBack = BaseMemory.assureOnly(bytes / 2);
+    server.start();
+    await(() -> !server.indexes().broken().isEmpty());
+    assertThat(server.indexes().memory())
+        .as("a closed index refuses no write")
+        .isEqualTo(Level.LOW);
+    for (int i = 100; i < FOLDED; i++) {
+      server.write("id" + i, null, 0);
+    }
+
+    await(() -> server.indexes().broken().isEmpty());
+    assertAgreesWithStore();
+  }
+
+  @Test
+  void listingsThatAreOnlyInDeltasFillTheMemoryToo() {
+    giveMemoryBack = BaseMemory.limitAll(() -> SpareMemory.RESERVE_BYTES / 2 + (1 << 20));
+    server.start();
+    write("first", "nurse", 0);
+    await(() -> server.indexes().memory() == Level.LOW);
+
+    for (int i = 0; i < 200; i++) {
+      int first = 1000 * i;
+      write(
+          "id" + i,
+          IntStream.range(first, first + 1000).mapToObj(n -> "w" + n).collect(joining(" ")),
+          0);
+    }
+
+    await(() -> server.indexes().memory() == Level.FULL);
+    assertAgreesWithStore();
   }
 
   private void await(BooleanSupplier condition) {

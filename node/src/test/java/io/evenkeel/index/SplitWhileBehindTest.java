@@ -98,7 +98,7 @@ class SplitWhileBehindTest {
   }
 
   private void reconcile() throws IOException {
-    follower.reconcile(store.current(), () -> 0, 1);
+    follower.reconcile(store.current(), true, () -> 0, 1);
   }
 
   private View view() {

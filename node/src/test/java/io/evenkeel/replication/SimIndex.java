@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
@@ -48,6 +49,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private boolean crawling;
   private boolean full;
   private boolean failing;
+  private DiskSpace.Level memory = DiskSpace.Level.AMPLE;
   private boolean anotherIsUnready;
   private boolean redefined;
   private int opening = -1;
@@ -134,6 +136,15 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   /** Answers for no group, and so holds no write up, until it is resumed. */
   public void fail() {
     failing = true;
+  }
+
+  public void setMemory(DiskSpace.Level level) {
+    memory = level;
+  }
+
+  @Override
+  public DiskSpace.Level memory() {
+    return memory;
   }
 
   /** Ends a failure, but no stall. */

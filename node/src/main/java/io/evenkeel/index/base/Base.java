@@ -12,7 +12,6 @@ import io.evenkeel.index.segment.TieLeaders;
 import io.evenkeel.index.segment.VectorField;
 import io.evenkeel.index.segment.Visibility;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IOUtils;
@@ -118,29 +116,6 @@ public sealed class Base extends Segment permits PagedOutBase {
   public static boolean fits(long bytes, long freedBytes) {
     CopyRoom room = CopyRoom.ofProcess;
     return room.maps() || room.has(bytes, freedBytes);
-  }
-
-  /** Throws unless memory has room to open all the bases in some folders, without reading them. */
-  public static void requireRoomForAll(List<Path> folders) throws IOException {
-    long bytes = 0;
-    for (Path folder : folders) {
-      if (Files.isDirectory(folder)) {
-        try (Stream<Path> files = Files.list(folder)) {
-          bytes += files.filter(Files::isRegularFile).mapToLong(Base::bytesToOpen).sum();
-        }
-      }
-    }
-    if (bytes > 0 && !fits(bytes)) {
-      throw new NoMemoryException(bytes);
-    }
-  }
-
-  private static long bytesToOpen(Path path) {
-    try {
-      return Footer.read(path).plainBytes();
-    } catch (IOException _) {
-      return 0; // It will be deleted.
-    }
   }
 
   BaseFile file() {

@@ -61,12 +61,14 @@ final class BaseFile {
       Packing.unpack(path);
     }
     Footer footer = Footer.read(path);
-    MemorySegment copy = copy(path, footer, room);
-    if (copy == null && !room.maps()) {
-      throw new NoMemoryException(footer.plainBytes());
+    try (var copy = new GrowingCopy(room, footer.plainBytes())) {
+      boolean fits = Packing.read(path, footer, copy::add);
+      if (!fits && !room.maps()) {
+        throw new NoMemoryException(footer.plainBytes());
+      }
+      MemorySegment memory = fits ? copy.take() : Pages.ofFile(path, footer.plainBytes());
+      return new BaseFile(path, checked(path, memory, room, cancellation), 0, fits, room);
     }
-    MemorySegment memory = copy != null ? copy : Pages.ofFile(path, footer.plainBytes());
-    return new BaseFile(path, checked(path, memory, room, cancellation), 0, copy != null, room);
   }
 
   /** Gives null if there is no room. */
@@ -213,8 +215,8 @@ final class BaseFile {
   void close() {
     CLOSER.execute(
         () -> {
-          room.remove(this);
           Pages.free(memory);
+          room.remove(this);
         });
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ final class CopyRoom {
   private final long assuredBytes;
   private final boolean maps;
   private final Set<BaseFile> files = ConcurrentHashMap.newKeySet();
+  private final AtomicLong fillingBytes = new AtomicLong();
   private boolean warned;
 
   /** Copies may take {@code assuredBytes} in all, however little is spare. */
@@ -67,6 +69,27 @@ final class CopyRoom {
   boolean has(long bytes, long madeBytes) {
     return copiedBytes() + bytes <= assuredBytes
         || spareBytes.getAsLong() >= bytes - madeBytes + (maps ? MARGIN_BYTES : 0);
+  }
+
+  /** Notes that copies which are yet to be {@linkplain #add added} hold that much more. */
+  void filling(long bytes) {
+    fillingBytes.addAndGet(bytes);
+  }
+
+  /** The memory that bases and deltas hold now, with those that are being made or let go. */
+  long heldBytes() {
+    return copiedBytes() + fillingBytes.get() + Region.allUsedBytes();
+  }
+
+  /** Memory that is freed between the two readings must not count as gone. */
+  IndexRoom read() {
+    long held = heldBytes();
+    long spare = spareBytes.getAsLong();
+    return new IndexRoom(spare + Math.max(held, heldBytes()), spare);
+  }
+
+  boolean assures(long bytes) {
+    return maps || bytes <= assuredBytes;
   }
 
   void add(BaseFile file) {

@@ -19,6 +19,7 @@ final class GrowingCopy implements AutoCloseable {
   private final long expectedBytes;
   private MemorySegment spare;
   private long bytes;
+  private long filledBytes;
   private boolean isTail;
 
   /** {@code expectedBytes} is its final length if that is known, and otherwise 0. */
@@ -41,6 +42,8 @@ final class GrowingCopy implements AutoCloseable {
     }
     MemorySegment part = spare.asSlice(bytes, length);
     Pages.commit(part);
+    filledBytes += length;
+    room.filling(length);
     part.copyFrom(MemorySegment.ofBuffer(block.rewind()));
     bytes += length;
     return true;
@@ -67,5 +70,7 @@ final class GrowingCopy implements AutoCloseable {
     if (spare.byteSize() > 0) {
       Pages.free(spare);
     }
+    room.filling(-filledBytes);
+    filledBytes = 0;
   }
 }

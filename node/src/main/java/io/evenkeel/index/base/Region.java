@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A delta's memory, which is to it what the file is to a base. It is handed out from start to end,
@@ -23,6 +24,11 @@ public final class Region {
   @SuppressWarnings("restricted")
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
+  /** The use of all regions is counted in steps of this, so that few takes write a shared word. */
+  private static final long COUNTED_BYTES = 256 << 10;
+
+  private static final AtomicLong ALL_USED_BYTES = new AtomicLong();
+
   private final AtomicInteger holders = new AtomicInteger(1);
   private final LongArrayList blocks = new LongArrayList();
   private long start;
@@ -30,6 +36,12 @@ public final class Region {
 
   /** Nothing is at place 0. */
   private long used = Long.BYTES;
+
+  private long counted;
+
+  static long allUsedBytes() {
+    return ALL_USED_BYTES.get();
+  }
 
   long start() {
     return start;
@@ -46,6 +58,10 @@ public final class Region {
       move(place + bytes + PADDING);
     }
     used = place + bytes;
+    if (used - counted >= COUNTED_BYTES) {
+      ALL_USED_BYTES.addAndGet(used - counted);
+      counted = used;
+    }
     return place;
   }
 
@@ -97,6 +113,7 @@ public final class Region {
     for (int i = 0; i < blocks.size(); i++) {
       HugePages.free(blocks.get(i));
     }
+    ALL_USED_BYTES.addAndGet(-counted);
   }
 
   /** An array in the region, which is copied when it grows. */

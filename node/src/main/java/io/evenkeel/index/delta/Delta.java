@@ -328,6 +328,13 @@ public final class Delta implements AutoCloseable {
     public Segment inverted() {
       return view();
     }
+
+    @Override
+    public long bytesToSearch() {
+      synchronized (Delta.this) {
+        return bytesToFree() + BYTES_TO_INVERT_TOKEN * uninvertedTokens;
+      }
+    }
   }
 
   private static class View extends Segment {
@@ -452,6 +459,11 @@ public final class Delta implements AutoCloseable {
     @Override
     public long bytesToFree() {
       return region.usedBytes();
+    }
+
+    @Override
+    public long bytesToSearch() {
+      return bytesToFree();
     }
 
     @Override

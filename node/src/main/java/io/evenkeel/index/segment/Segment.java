@@ -97,6 +97,11 @@ public abstract class Segment {
     return isResident() ? bytes() : 0;
   }
 
+  /** The memory outside the heap that it takes once it can be searched. */
+  public long bytesToSearch() {
+    return bytes();
+  }
+
   /** Whether its fields can be read without a wait for the disk. */
   public boolean isResident() {
     return true;

@@ -72,6 +72,7 @@ final class Neighbour {
   float headroom = 1;
   @Nullable Integer idlePercent;
   DiskSpace.Level space = DiskSpace.Level.AMPLE;
+  DiskSpace.Level memory = DiskSpace.Level.AMPLE;
 
   private final ArrayDeque<Grant> awaitingMap = new ArrayDeque<>();
   private @Nullable LeaseRequest theirRequest;
@@ -133,6 +134,7 @@ final class Neighbour {
       headroom = beat.headroom();
       idlePercent = beat.idlePercent();
       space = beat.space();
+      memory = beat.memory();
       findsLate = beat.late();
       exitSecret = beat.exitSecret();
       mapVersion = Math.max(mapVersion, beat.mapVersion());

@@ -51,6 +51,7 @@ public final class Neighbours {
   private long mapVersion;
   private Health health = Health.WELL;
   private volatile boolean stuck;
+  private DiskSpace.Level memory = DiskSpace.Level.AMPLE;
   private long tickedNanos;
   private long beatNanos;
 
@@ -213,7 +214,8 @@ public final class Neighbours {
             stuck,
             exitWatch == null ? null : exitWatch.secret(),
             late,
-            idle.percent(now)));
+            idle.percent(now),
+            memory));
   }
 
   /** Takes a heartbeat, which may have waited here since that time. */
@@ -348,6 +350,17 @@ public final class Neighbours {
   public DiskSpace.Level space(Replica replica) {
     Neighbour peer = peers.get(replica);
     return replica.equals(self) ? space.get() : peer == null ? DiskSpace.Level.AMPLE : peer.space;
+  }
+
+  /** Notes the room for this server's search indexes. */
+  public void setMemory(DiskSpace.Level level) {
+    memory = level;
+  }
+
+  /** The room for this server's search indexes, or for a peer's as it last reported it. */
+  public DiskSpace.Level memory(Replica replica) {
+    Neighbour peer = peers.get(replica);
+    return replica.equals(self) ? memory : peer == null ? DiskSpace.Level.AMPLE : peer.memory;
   }
 
   /** How idle this server's machine has lately been, or a peer's as it last reported, if known. */

@@ -74,6 +74,7 @@ final class Sequencer {
   private final Set<WriteOp.Chain> refused = new HashSet<>();
 
   private final DiskSpace.Level space;
+  private final boolean lacksMemory;
   private Obstacle obstacle = Obstacle.UNEVEN;
   private boolean noTurn;
   private long replacedBytes;
@@ -98,6 +99,7 @@ final class Sequencer {
     this.candidates = candidates;
     marks = leader.marks();
     space = FullDisks.limit(member);
+    lacksMemory = FullDisks.lacksMemory(member);
   }
 
   /**
@@ -219,9 +221,9 @@ final class Sequencer {
     if (op.onlyAsks()) {
       return Versions.conflict(before);
     }
-    if (lacksRoom(op)) {
+    if (lacksRoom(op) || (lacksMemory && op.source() != null)) {
       refused.add(op.chain());
-      return Receipt.Item.DISK_FULL;
+      return lacksRoom(op) ? Receipt.Item.DISK_FULL : Receipt.Item.MEMORY_FULL;
     }
     Owner owner;
     boolean first = before == null;

@@ -246,6 +246,7 @@ final class Groups {
     // A slow index only slows writes. One that has stopped takes the server out.
     boolean indexStuck = indexWatch.stalled(holding, host.indexWaits.steps());
     host.neighbours.ailing(diskStuck || indexStuck);
+    host.neighbours.setMemory(host.index.memory());
     long now = host.now();
     boolean troubled = mapChanged || !host.neighbours.allWell();
     boolean round = troubled || now - roundNanos >= QUIET_ROUND;

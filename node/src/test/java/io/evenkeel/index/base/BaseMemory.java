@@ -28,6 +28,23 @@ public final class BaseMemory {
     return () -> CopyRoom.ofProcess = real;
   }
 
+  /** The same for all bases and deltas, beyond what the process holds already. */
+  public static Runnable limitAll(LongSupplier bytes) {
+    awaitClosed();
+    CopyRoom real = CopyRoom.ofProcess;
+    long others = Region.allUsedBytes();
+    CopyRoom.ofProcess =
+        new CopyRoom(() -> bytes.getAsLong() + others - CopyRoom.ofProcess.heldBytes(), 0, false);
+    return () -> CopyRoom.ofProcess = real;
+  }
+
+  /** Leaves no memory but the little that is assured, until the result is run. */
+  public static Runnable assureOnly(long bytes) {
+    CopyRoom real = CopyRoom.ofProcess;
+    CopyRoom.ofProcess = new CopyRoom(() -> Integer.MIN_VALUE, bytes, false);
+    return () -> CopyRoom.ofProcess = real;
+  }
+
   public static long copiedBytes() {
     return CopyRoom.ofProcess.copiedBytes();
   }
