@@ -28,6 +28,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** The objects of a bucket whose keys start with a prefix, which is empty or ends with a slash. */
 final class S3Blobs implements Blobs {
@@ -36,6 +37,7 @@ final class S3Blobs implements Blobs {
   /** The slowest upload that is waited for, which gives a snapshot's file about 80 s. */
   private static final int SLOWEST_BYTES_PER_SECOND = 64 << 10;
 
+  private static final int TRIES = 3;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   /** The SDK's timers. */
@@ -70,7 +72,7 @@ final class S3Blobs implements Blobs {
     this.prefix = prefix;
   }
 
-  /** All is stated, so that the SDK looks in no profile and asks no metadata service. */
+  /** All is stated, so that the SDK heeds no variable or profile, and asks no metadata service. */
   private static S3Client connect(Storage.S3Account account) {
     return S3Client.builder()
         .endpointOverride(URI.create(account.endpoint()))
@@ -78,6 +80,8 @@ final class S3Blobs implements Blobs {
         .credentialsProvider(
             StaticCredentialsProvider.create(
                 AwsBasicCredentials.create(account.accessKey(), account.secretKey())))
+        .dualstackEnabled(false)
+        .fipsEnabled(false)
         .forcePathStyle(account.pathStyle())
         .defaultsMode(DefaultsMode.STANDARD)
         .overrideConfiguration(
@@ -87,7 +91,9 @@ final class S3Blobs implements Blobs {
                     // A listing that is cut short shows only as broken XML.
                     .retryStrategy(
                         retries ->
-                            retries.retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)))
+                            retries
+                                .maxAttempts(TRIES)
+                                .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)))
         // Files carry their own checksums, and many S3 servers lack the SDK's newer ones.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -115,6 +121,7 @@ final class S3Blobs implements Blobs {
           put ->
               put.bucket(bucket)
                   .key(prefix + name)
+                  .contentMD5(Md5Utils.md5AsBase64(bytes)) // A bucket with Object Lock requires it.
                   .overrideConfiguration(
                       each -> each.apiCallAttemptTimeout(uploadTime.apply(bytes.length))),
           RequestBody.fromBytes(bytes));
