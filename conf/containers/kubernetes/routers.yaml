@@ -48,7 +48,8 @@ spec:
             - --name=$(POD)
             - --config=/etc/evenkeel
             - --data=/var/lib/evenkeel/data
-            - --bind=$(POD_IP)
+            # `kubectl port-forward` dials the loopback address.
+            - --bind=0.0.0.0
             - --http-port=9200
             - --address=$(POD_IP):9300
           env:

@@ -57,6 +57,8 @@ spec:
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            # Java goes by a CPU limit and not a request, so it would count all of the node's cores.
+            - {name: EVENKEEL_JAVA_OPTS, value: -Devenkeel.cores=2}
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['zone']"}}}
           ports:
@@ -136,6 +138,8 @@ spec:
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            # Java goes by a CPU limit and not a request, so it would count all of the node's cores.
+            - {name: EVENKEEL_JAVA_OPTS, value: -Devenkeel.cores=2}
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['zone']"}}}
           ports:
@@ -215,6 +219,8 @@ spec:
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            # Java goes by a CPU limit and not a request, so it would count all of the node's cores.
+            - {name: EVENKEEL_JAVA_OPTS, value: -Devenkeel.cores=2}
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['zone']"}}}
           ports:

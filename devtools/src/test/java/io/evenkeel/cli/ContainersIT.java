@@ -187,6 +187,7 @@ class ContainersIT {
     JsonNode container = set.at("/template/spec/containers/0");
     String command =
         local(String.join(" ", texts(container.path("args"))))
+            .replace("0.0.0.0", ip)
             .replace("$(KUBERNETES_SERVICE_HOST)", SecretApi.HOST)
             .replace("$(KUBERNETES_SERVICE_PORT)", "" + api.port());
     for (JsonNode variable : container.path("env")) {
@@ -197,6 +198,7 @@ class ContainersIT {
             case "status.podIP" -> ip;
             case "spec.nodeName" -> "node-" + ip;
             case "metadata.labels['zone']" -> set.at("/template/metadata/labels/zone").asText();
+            case "" -> variable.required("value").asText();
             default -> throw new AssertionError(variable);
           };
       command = command.replace("$(" + variable.path("name").asText() + ")", value);
