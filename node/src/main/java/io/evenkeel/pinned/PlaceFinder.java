@@ -102,7 +102,8 @@ record PlaceFinder(
       }
       next = later.replacedAt();
     }
-    return next >= span.end() || next == listing.seqNo() ? versions.getFirst().listing() : null;
+    // The store may be any number of writes ahead of the version that the search index shows.
+    return next >= Math.min(span.end(), listing.seqNo()) ? versions.getFirst().listing() : null;
   }
 
   private boolean matches(Listing version) {

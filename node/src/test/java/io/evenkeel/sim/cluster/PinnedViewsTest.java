@@ -1,5 +1,8 @@
 package io.evenkeel.sim.cluster;
 
+import io.evenkeel.http.Caller;
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -74,7 +77,7 @@ class PinnedViewsTest {
     play(
         () -> {
           ServerProcess late = run.cluster.servers.getFirst();
-          run.world.filter((_, to, message) -> to.equals(late.address) && !isUseView(message));
+          run.world.filter((_, to, message) -> to.equals(late.address) && !isNamed("UseView", message));
           run.pass(5);
           for (int group = 0; group < GROUPS; group++) {
             int count = GROUPS + group + 1;
@@ -98,9 +101,9 @@ class PinnedViewsTest {
         });
   }
 
-  private static boolean isUseView(Message message) {
+  private static boolean isNamed(String type, Message message) {
     return message instanceof Wrapper ask
-        && ask.content().getClass().getSimpleName().equals("UseView");
+        && ask.content().getClass().getSimpleName().equals(type);
   }
 
   /** The listings are large, so that a server reads their old versions over several requests. */
@@ -192,6 +195,36 @@ class PinnedViewsTest {
           JsonNode first = answers.getFirst().json();
           assertThat(first.at("/hits/total/value").asInt()).isEqualTo(LISTINGS - 2);
           assertThat(readOn(first)).isEqualTo(ALL.stream().filter(id -> id / 2 != 10).toList());
+        });
+  }
+
+  /** The second edit is before the seal, and the indexes have only the first at the next page. */
+  @Test
+  void aListingThatIsEditedTwiceAsAScrollOpensIsGivenThoughTheIndexesTrail() {
+    play(
+        () -> {
+          var started = new AtomicBoolean();
+          run.world.filter(
+              (_, _, message) -> {
+                if (message instanceof Wrapper reply && reply.content() instanceof Reached) {
+                  started.set(true);
+                }
+                return started.get() && isNamed("OpenView", message); // The seal takes 3 s more.
+              });
+          Supplier<Answer> opening =
+              run.send(0, Caller.LOCAL, "GET /ads/_search?sort=pay&scroll=1m");
+          run.world.runFor(Duration.ofMillis(500));
+          String renewal = "PUT /ads/_doc/45 {'pay': 45}";
+          run.ok(Caller.LOCAL, renewal);
+          run.world.runFor(Duration.ofMillis(2300));
+          run.cluster.servers.forEach(each -> each.node.threads().stall(true));
+          var _ = run.send(1, Caller.LOCAL, renewal);
+          run.world.filter((_, _, _) -> false);
+          JsonNode first = opening.get().json();
+          assertThat(next(first).status()).isEqualTo(200);
+          run.cluster.servers.forEach(each -> each.node.threads().stall(false));
+
+          assertThat(readOn(first)).isEqualTo(ALL);
         });
   }
 
