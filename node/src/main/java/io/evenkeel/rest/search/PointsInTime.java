@@ -1,5 +1,7 @@
 package io.evenkeel.rest.search;
 
+import io.evenkeel.runtime.Permit;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -148,15 +150,19 @@ public record PointsInTime(Searcher searcher) {
         Math.clamp(
             place.path("keep").asLong(), asked.toMillis(), Views.LONGEST_KEEP_ALIVE.toMillis());
     PinnedView view = PinnedCursor.read(place, scrolls().ids(), TURN, keepMillis);
-    // A first page without `from` is full, since a cursor's client may stop at a short one.
-    boolean byPosition =
+    Supplier<SearchResult> filled = () -> page(matches, weights, view, false, request.permit());
+    boolean byFrom =
         (body.hasNonNull("from") || parameters.containsKey("from"))
             && search.plan().after().isEmpty();
     SearchResult page =
-        views()
-            .search(
-                () -> matches.page(null, weights, each -> PinnedCursor.in(view, each, byPosition)),
-                request.permit());
+        byFrom
+            ? new PagesByFrom(
+                    scrolls().ids().notes(),
+                    "filled %x %x".formatted(view.id(), matches.meaningIn(index)),
+                    () -> page(matches, weights, view, true, request.permit()),
+                    filled)
+                .page()
+            : filled.get();
     scrolls().requireSameOrder(id, search);
     var answer = new SearchResponse(index.name(), page);
     SearchResponse.Style style = SearchResponse.Style.of(request.params());
@@ -167,6 +173,18 @@ public record PointsInTime(Searcher searcher) {
           json.writeStringField("pit_id", text);
           answer.writeSearch(json, request.elapsedMillis(), style);
         });
+  }
+
+  private SearchResult page(
+      MatchPages matches,
+      @Nullable Statistics weights,
+      PinnedView view,
+      boolean byPosition,
+      Permit client) {
+    return views()
+        .search(
+            () -> matches.page(null, weights, each -> PinnedCursor.in(view, each, byPosition)),
+            client);
   }
 
   private @Nullable Statistics weights(MatchPages matches, int version) {

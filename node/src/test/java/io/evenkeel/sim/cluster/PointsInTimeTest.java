@@ -1,5 +1,6 @@
 package io.evenkeel.sim.cluster;
 
+import io.evenkeel.http.SimHttp.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -59,6 +60,22 @@ class PointsInTimeTest {
         });
   }
 
+  /** Spring Data sends a {@code from} of 0 with every page of a cursor. */
+  @Test
+  void aFirstPageIsFullThoughItHasAFrom() {
+    play(
+        () -> {
+          String pit = open();
+          String search = "'sort': ['_id'], 'size': 20, 'from': 0";
+          List<String> atStart = ids(page(pit, "'sort': ['_id'], 'size': 99"));
+          atStart.subList(0, 20).forEach(id -> ok("DELETE /jobs/_doc/" + id));
+          JsonNode first = page(pit, search);
+
+          assertThat(ids(first)).isEqualTo(atStart.subList(20, 40));
+          assertThat(first.at("/hits/total/value").asInt()).isEqualTo(LISTINGS - 20);
+        });
+  }
+
   @Test
   void aDeleteOnAnEarlierPageHidesNoListingFromPagesByFrom() {
     play(
@@ -73,6 +90,36 @@ class PointsInTimeTest {
         });
   }
 
+  @Test
+  void noPageByFromRepeatsWhatFilledTheFirst() {
+    play(
+        () -> {
+          String pit = open();
+          String search = "'sort': ['_id'], 'size': 20, 'from': ";
+          ok("DELETE /jobs/_doc/0");
+          assertThat(ids(page(pit, search + 0))).hasSize(20);
+          put("0");
+
+          for (int i = 0; i < 4; i++) { // Through either router.
+            assertThat(search(pit, search + 20).toString()).contains("status=409", "search_after");
+          }
+          assertThat(ids(page(pit, search + LISTINGS))).as("past the end").isEmpty();
+        });
+  }
+
+  @Test
+  void theLastPageByFromOmitsAListingThatHasLeftIt() {
+    play(
+        () -> {
+          String pit = open();
+          String search = "'sort': ['_id'], 'size': 20, 'from': 40";
+          var last = new ArrayList<>(ids(page(pit, search)));
+          ok("DELETE /jobs/_doc/" + last.remove(3));
+
+          assertThat(ids(page(pit, search))).hasSize(19).isEqualTo(last);
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"", ", 'sort': [{'n': 'desc'}]", ", 'post_filter': {'range': {'n': {'gt': 5}}}"})
@@ -83,6 +130,7 @@ class PointsInTimeTest {
           String search = "'query': {'match': {'title': 'nurse'}}" + order;
           List<String> atStart = ids(page(pit, search + ", 'size': 99"));
           var gone = new HashSet<String>();
+          var statuses = new HashSet<Integer>();
           for (int round = 0; round < 4; round++) {
             for (int i = 0; i < 15; i++) {
               String id = atStart.get(random.nextInt(atStart.size()));
@@ -96,17 +144,22 @@ class PointsInTimeTest {
             }
             put("new" + round);
             ok("POST /jobs/_refresh");
-            for (int from = 0; from < atStart.size(); from += 7) {
-              JsonNode page = page(pit, search + ", 'size': 7, 'from': " + from);
+            for (int from = 1; from < atStart.size(); from += 2) {
+              Answer page = search(pit, search + ", 'size': 2, 'from': " + from);
               var expected =
-                  new ArrayList<>(atStart.subList(from, Math.min(from + 7, atStart.size())));
-              expected.removeAll(gone);
+                  new ArrayList<>(atStart.subList(from, Math.min(from + 2, atStart.size())));
+              statuses.add(page.status());
 
-              assertThat(ids(page)).isEqualTo(expected);
-              assertThat(page.at("/hits/total/value").asInt()).isEqualTo(atStart.size());
+              if (expected.removeAll(gone) && from + 2 < atStart.size()) {
+                assertThat(page.status()).as("a page with a gap").isEqualTo(409);
+              } else {
+                assertThat(ids(page.json())).isEqualTo(expected);
+                assertThat(page.json().at("/hits/total/value").asInt()).isEqualTo(atStart.size());
+              }
             }
             assertThat(ids(page(pit, search + ", 'size': 7"))).as("without from").hasSize(7);
           }
+          assertThat(statuses).containsExactlyInAnyOrder(200, 409);
         });
   }
 
@@ -193,13 +246,13 @@ class PointsInTimeTest {
         .status();
   }
 
+  private Answer search(String pit, String rest) {
+    String request = "POST /_search {'pit': {'id': '%s'}, %s}".formatted(pit, rest);
+    return run.send(random.nextInt(2), Caller.LOCAL, request).get();
+  }
+
   private JsonNode page(String pit, String rest) {
-    var answer =
-        run.send(
-                random.nextInt(2),
-                Caller.LOCAL,
-                "POST /_search {'pit': {'id': '%s'}, %s}".formatted(pit, rest))
-            .get();
+    Answer answer = search(pit, rest);
     assertThat(answer.status()).as("%s", answer).isEqualTo(200);
     return answer.json();
   }

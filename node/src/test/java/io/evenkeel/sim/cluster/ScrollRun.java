@@ -1,5 +1,6 @@
 package io.evenkeel.sim.cluster;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.sim.HashOrder;
 import java.time.Duration;
@@ -25,6 +26,8 @@ final class ScrollRun extends SeededRun {
 
   private static final String SEARCH =
       "'query': {'term': {'open': true}}, 'sort': [{'pay': 'desc'}]";
+
+  private static final String PIT_SEARCH = SEARCH.replace("}]", "}, '_id']");
 
   /** A deleted listing is not open. */
   private record Version(boolean open, int pay) {}
@@ -97,11 +100,22 @@ final class ScrollRun extends SeededRun {
   }
 
   private void untilAnswered(String url, String body, Consumer<JsonNode> answered) {
+    untilAnswered(url, body, answered, null);
+  }
+
+  private void untilAnswered(
+      String url, String body, Consumer<JsonNode> answered, @Nullable Runnable onConflict) {
     Runnable again =
-        () -> world.after(Duration.ofMillis(200), () -> untilAnswered(url, body, answered));
+        () ->
+            world.after(
+                Duration.ofMillis(200), () -> untilAnswered(url, body, answered, onConflict));
     client.send(
         SnapshotRun.call("POST", url, body),
         answer -> {
+          if (answer.status() == 409 && onConflict != null) {
+            onConflict.run();
+            return;
+          }
           Violation.unless(
               answer.status() == 200 || answer.status() == 429 || answer.status() >= 500,
               () -> url + " got " + answer);
@@ -135,6 +149,7 @@ final class ScrollRun extends SeededRun {
     private int[] oldestNow = oldestAtStart;
     private int lastPay = Integer.MAX_VALUE;
     private int total;
+    private String cursor = "";
 
     void open() {
       untilAnswered(
@@ -150,14 +165,34 @@ final class ScrollRun extends SeededRun {
       oldestNow = acknowledged.clone();
       untilAnswered(
           "/_search?version=true",
-          "{'pit': {'id': %s}, 'from': %d, 'size': %d, %s}".formatted(pit, from, size, SEARCH),
+          "{'pit': {'id': %s}, 'from': %d, 'size': %d, %s}".formatted(pit, from, size, PIT_SEARCH),
           page -> {
             int counted = page.at("/hits/total/value").asInt();
             Violation.unless(from == 0 || counted == total, () -> total + " became " + counted);
             total = counted;
             page.at("/hits/hits").forEach(this::check);
             if (from + size < total) {
+              Violation.unless(page.at("/hits/hits").size() == size, () -> "short: " + page);
               pause(() -> readFrom(pit, from + size));
+            } else {
+              finish();
+            }
+          },
+          () -> readAfter(pit));
+    }
+
+    /** Goes on as a 409 advises. The total may have been one without gaps. */
+    private void readAfter(JsonNode pit) {
+      oldestNow = acknowledged.clone();
+      total = IDS;
+      untilAnswered(
+          "/_search?version=true",
+          "{'pit': {'id': %s}, 'from': 0, 'search_after': %s, 'size': %d, %s}"
+              .formatted(pit, cursor, size, PIT_SEARCH),
+          page -> {
+            page.at("/hits/hits").forEach(this::check);
+            if (page.at("/hits/hits").size() == size) {
+              pause(() -> readAfter(pit));
             } else {
               finish();
             }
@@ -215,6 +250,7 @@ final class ScrollRun extends SeededRun {
                   .contains(new Version(true, place)),
           () -> "not where it stood at the start: " + hit);
       lastPay = place;
+      cursor = hit.path("sort").toString();
       tally.add(EDITED, version > newestAtStart[id] ? 1 : 0);
     }
 

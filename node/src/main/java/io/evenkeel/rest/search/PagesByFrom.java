@@ -1,0 +1,43 @@
+package io.evenkeel.rest.search;
+
+import io.evenkeel.statistics.KeptNotes;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.search.SearchResult;
+import java.util.function.Supplier;
+
+/**
+ * Pages by {@code from} through one search of a point in time. Each listing keeps its position, so
+ * one that leaves makes a gap. No page but the last may have one, since clients stop at a short
+ * page.
+ *
+ * <p>The first page is filled up, since a cursor may follow it. It then has listings of the second,
+ * which the keepers note, so that the second is refused and repeats none. Every method blocks.
+ *
+ * @param key names the point in time and the search
+ * @param byPosition runs the search with gaps
+ * @param filled runs it without
+ */
+record PagesByFrom(
+    KeptNotes notes, String key, Supplier<SearchResult> byPosition, Supplier<SearchResult> filled) {
+  private static final byte[] FILLED = {1};
+
+  SearchResult page() {
+    SearchResult page = byPosition.get();
+    int from = page.request().from();
+    int size = page.request().size();
+    long positions = page.merged().total() - from;
+    boolean whole = page.page().size() >= Math.min(size, positions);
+    if (from == 0 && !whole) {
+      notes.remember(key, FILLED).join();
+      return filled.get();
+    } else if (from > 0
+        && positions > 0
+        && ((!whole && positions > size) || notes.find(key).join().isPresent())) {
+      throw new ApiException(
+          409,
+          "search_context_changed_exception",
+          "a listing of this point in time was deleted or stopped matching before its page was read, so [from] cannot give a full page without repeats. Go on with [search_after], or open a new point in time");
+    }
+    return page;
+  }
+}
