@@ -1,5 +1,6 @@
 package io.evenkeel.backup;
 
+import io.evenkeel.map.CatalogHistory;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
@@ -39,8 +40,11 @@ import org.slf4j.LoggerFactory;
  * written. The coordinators prove that the cluster has a branch's history if they know its newest
  * file. A server proves it only for the copies of groups in which it had every write then, and has
  * yet. Every method blocks, and throws a 503 if too few answer.
+ *
+ * @param history the end of the map's when these were called. They never cross a fork from there,
+ *     so a file is announced only to the side that knew the one before
  */
-record BranchWitnesses(RouterMap coordination, Calls calls) {
+record BranchWitnesses(RouterMap coordination, Calls calls, CatalogHistory.@Nullable Point history) {
   private static final Logger LOG = LoggerFactory.getLogger(BranchWitnesses.class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -51,24 +55,32 @@ record BranchWitnesses(RouterMap coordination, Calls calls) {
   /** The rest note it a moment later. One more would wait for a silent server of three. */
   private static final int SERVERS_AWAITED = 2;
 
+  private ClusterMap map() {
+    ClusterMap map = coordination.map();
+    if (!CatalogHistory.includes(map, history)) {
+      throw ApiException.unanswered("this router has just taken another history of the map");
+    }
+    return map;
+  }
+
   /** Has them note a file of that time. Call it before the file is written. */
   void announce(Branch branch, long millis) {
     if (branch.equals(Branch.UNLABELLED)) {
       return;
     }
     if (ask(
-            coordination.map(),
+            map(),
             Group::holders,
             held -> new Witness.NoteFile(branch.label(), millis, held),
             heard -> heard.size() >= SERVERS_AWAITED)
         .isEmpty()) {
       throw unanswered();
     }
-    if (coordination.map().featureLevel() >= NotedFiles.LEVEL && coordination.isCoordinated()) {
+    if (map().featureLevel() >= NotedFiles.LEVEL && coordination.isCoordinated()) {
       // A note that came later could reach disks that were put back meanwhile.
       long endNanos = Platform.nanoTime() + COORDINATORS_PATIENCE.toNanos();
       Permit inTime =
-          () -> Platform.nanoTime() - endNanos < 0 ? Permit.State.HOLDS : Permit.State.ENDED;
+          () -> Platform.nanoTime() - endNanos < 0 && CatalogHistory.includes(coordination.map(), history) ? Permit.State.HOLDS : Permit.State.ENDED;
       try {
         var _ = coordination.submit(new Command.NoteFile(branch.label(), millis), inTime);
       } catch (ApiException e) {
@@ -86,7 +98,7 @@ record BranchWitnesses(RouterMap coordination, Calls calls) {
     if (branch.equals(Branch.UNLABELLED)) {
       return OptionalLong.empty();
     }
-    ClusterMap map = coordination.map();
+    ClusterMap map = map();
     Map<Integer, Testimony> heard = ask(map, branch, some -> newest(some, map) >= fileMillis);
     if (newest(heard, map) >= fileMillis) {
       return OptionalLong.empty();
@@ -150,7 +162,7 @@ record BranchWitnesses(RouterMap coordination, Calls calls) {
   boolean haveWritten(Branch branch) {
     Predicate<Map<Integer, Testimony>> some =
         heard -> heard.values().stream().anyMatch(each -> each.livedMillis() > 0);
-    ClusterMap map = coordination.map();
+    ClusterMap map = map();
     // A silent server is not waited for. At worst the branch gets one more label.
     long awaited =
         Math.max(SERVERS_AWAITED, map.servers().stream().filter(ServerInfo::live).count() - 1);
@@ -162,7 +174,7 @@ record BranchWitnesses(RouterMap coordination, Calls calls) {
    * time. A write takes two, so the cluster has then lost none since.
    */
   boolean haveRunSince(Branch branch, long fileMillis) {
-    ClusterMap map = coordination.map();
+    ClusterMap map = map();
     Predicate<Map<Integer, Testimony>> enough =
         heard ->
             map.groups().stream()
@@ -186,7 +198,7 @@ record BranchWitnesses(RouterMap coordination, Calls calls) {
     Collection<Past> heard = recall(label, fromMillis, untilMillis, fileMillis);
     return heard.stream().allMatch(each -> each.notedMillis() < fileMillis)
         && heard.stream().filter(Past::ran).count()
-            >= Math.clamp(coordination.map().servers().size(), 1, SERVERS_AWAITED);
+            >= Math.clamp(map().servers().size(), 1, SERVERS_AWAITED);
   }
 
   /** Whether servers have noted the label, and nobody its file of that time. */
@@ -206,7 +218,7 @@ record BranchWitnesses(RouterMap coordination, Calls calls) {
   /** Asks until some server has noted a file as new as that. */
   private Collection<Past> recall(
       Branch label, long fromMillis, long untilMillis, long enoughMillis) {
-    ClusterMap map = coordination.map();
+    ClusterMap map = map();
     if (map.featureLevel() < Witness.LEVEL) {
       return List.of();
     }

@@ -22,9 +22,10 @@ import org.slf4j.LoggerFactory;
  * Keeps what a cluster writes to a repository on the {@link Branch} of its present history. A
  * branch goes on only if the {@link BranchWitnesses} know its newest file. A cluster whose servers
  * have all restarted goes on under a new label, so a copy's files can be told from the original's.
- * Every method blocks, and throws a 503 if too few of them answer.
+ * Every method blocks, and throws a 503 if too few of them answer. One is for one attempt, since its
+ * witnesses are of one history.
  */
-public record Branching(SnapshotParts parts, Archive archive) {
+public final class Branching {
   private static final Logger LOG = LoggerFactory.getLogger(Branching.class);
 
   /** The type of the failure of a cluster whose history is not the repository's. */
@@ -37,6 +38,16 @@ public record Branching(SnapshotParts parts, Archive archive) {
 
   /** A cluster that runs and has a log uses its repository well within this time. */
   private static final Duration SILENCE = Duration.ofMinutes(5);
+
+  private final SnapshotParts parts;
+  private final Archive archive;
+  final BranchWitnesses witnesses;
+
+  public Branching(SnapshotParts parts, Archive archive) {
+    this.parts = parts;
+    this.archive = archive;
+    witnesses = parts.witnesses();
+  }
 
   /**
    * The branch to write in. It is begun if there is none, or if the disks went back. Throws a 409
@@ -60,7 +71,7 @@ public record Branching(SnapshotParts parts, Archive archive) {
     Ends ends = endsOf(line);
     Branch last = line.getLast();
     for (Branch label : ends.open(line)) {
-      OptionalLong known = parts.witnesses().wentBackTo(label, ends.of(label));
+      OptionalLong known = witnesses.wentBackTo(label, ends.of(label));
       if (known.isEmpty()) {
         continue;
       } else if (setsCopyAside(line, ends)) {
@@ -75,7 +86,7 @@ public record Branching(SnapshotParts parts, Archive archive) {
               ends.ofAll(newest),
               parts.time().millis()));
     }
-    if (map.featureLevel() >= Witness.LEVEL && !parts.witnesses().haveWritten(last)) {
+    if (map.featureLevel() >= Witness.LEVEL && !witnesses.haveWritten(last)) {
       refuseIfSetAside(branches, last, ends);
       return begin(last.relabelled(ends.ofAll(newest), parts.time().millis()));
     }
@@ -99,7 +110,7 @@ public record Branching(SnapshotParts parts, Archive archive) {
   /** The time of the newest file that old disks know under any of these labels, or 0. */
   private long keptMillis(List<Branch> labels) {
     return labels.reversed().stream()
-        .mapToLong(label -> parts.witnesses().wentBackTo(label, Long.MAX_VALUE).orElse(0))
+        .mapToLong(label -> witnesses.wentBackTo(label, Long.MAX_VALUE).orElse(0))
         .filter(millis -> millis > 0)
         .findFirst()
         .orElse(0);
@@ -148,7 +159,7 @@ public record Branching(SnapshotParts parts, Archive archive) {
   }
 
   private Branch begin(Branch branch) {
-    parts.witnesses().announce(branch, branch.beganMillis());
+    witnesses.announce(branch, branch.beganMillis());
     branch.store(archive.blobs());
     return branch;
   }
@@ -174,7 +185,6 @@ public record Branching(SnapshotParts parts, Archive archive) {
 
   /** Whether it has run on since its last file, or has that and ran when the other label began. */
   private boolean precedes(Branch own, Branch other, Ends ends) {
-    BranchWitnesses witnesses = parts.witnesses();
     return witnesses.haveRunSince(own, ends.of(own))
         || (witnesses.know(own, ends.of(own))
             && witnesses.ranBeside(other, ANY_FILE, other.beganMillis(), other.beganMillis()));
@@ -187,7 +197,7 @@ public record Branching(SnapshotParts parts, Archive archive) {
     if (Branches.in(archive.blobs())
         .of(snapshot.id())
         .filter(label -> label.cluster() == Branch.clusterOf(parts.coordination().map()))
-        .filter(label -> parts.witnesses().ranBeside(label, endMillis, laterMillis, endMillis))
+        .filter(label -> witnesses.ranBeside(label, endMillis, laterMillis, endMillis))
         .isPresent()) {
       throw new ApiException(
           409,
@@ -203,7 +213,6 @@ public record Branching(SnapshotParts parts, Archive archive) {
    * @param lastRounds the time of the last round that the replay reads under each label
    */
   void refuseIfShared(Map<Branch, Long> lastRounds, long millis) {
-    BranchWitnesses witnesses = parts.witnesses();
     lastRounds.forEach(
         (label, roundMillis) -> {
           long untilMillis = Math.min(millis, roundMillis);
@@ -226,7 +235,7 @@ public record Branching(SnapshotParts parts, Archive archive) {
   }
 
   private boolean isOwn(Branch label) {
-    return parts.witnesses().know(label, label.beganMillis());
+    return witnesses.know(label, label.beganMillis());
   }
 
   private void refuseIfSetAside(Branches branches, Branch last, Ends ends) {

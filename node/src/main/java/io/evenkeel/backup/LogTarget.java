@@ -124,12 +124,13 @@ final class LogTarget {
    * the global state.
    */
   void append(Archive archive, List<Log.Round> pieces, List<Revision> global, long firstMillis) {
-    if (!parts.witnesses().know(branch, announcedMillis)
+    BranchWitnesses witnesses = parts.witnesses();
+    if (!witnesses.know(branch, announcedMillis)
         || (lastRound != null && archive.blobs().read(lastRound, 0, 1) == null)) {
       throw new Outdated();
     }
     long lastMillis = firstMillis + pieces.size() - 1;
-    parts.witnesses().announce(branch, lastMillis);
+    witnesses.announce(branch, lastMillis);
     announcedMillis = lastMillis;
     store(archive, wantedOf(global), firstMillis);
     for (int i = 0; i < pieces.size(); i++) {

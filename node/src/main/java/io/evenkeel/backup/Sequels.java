@@ -138,7 +138,7 @@ record Sequels(SnapshotParts parts, Turn turn) {
     if (own.isEmpty()) {
       return;
     }
-    Branch branch = turn.persist(new Branching(parts, archive)::join);
+    Branch branch = turn.persist(() -> new Branching(parts, archive).join());
     BiPredicate<Archive.Snapshot, IndexId> hadName =
         (snapshot, index) ->
             snapshot.indexes().stream()

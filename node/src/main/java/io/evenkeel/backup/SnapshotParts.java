@@ -1,5 +1,6 @@
 package io.evenkeel.backup;
 
+import io.evenkeel.map.CatalogHistory;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
@@ -76,7 +77,7 @@ public record SnapshotParts(
   }
 
   BranchWitnesses witnesses() {
-    return new BranchWitnesses(coordination, calls);
+    return new BranchWitnesses(coordination, calls, CatalogHistory.endOf(coordination.map()));
   }
 
   int batchesAtOnce() {

@@ -200,7 +200,8 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
   /** Gives the time at which a snapshot ends. Throws unless it is still on its branch. */
   private long announceEnd(SnapshotId id) {
     Archive archive = parts.archive(repository);
-    Branch joined = new Branching(parts, archive).join();
+    var branching = new Branching(parts, archive);
+    Branch joined = branching.join();
     Branches branches = Branches.in(archive.blobs());
     if (joined.number() != branches.numberOf(id)) {
       throw new ApiException(
@@ -208,7 +209,7 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
     }
     Branch own = branches.of(id).orElse(Branch.UNLABELLED);
     long millis = parts.time().millis();
-    parts.witnesses().announce(own, millis);
+    branching.witnesses.announce(own, millis);
     return millis;
   }
 

@@ -1,5 +1,6 @@
 package io.evenkeel.coordinator;
 
+import io.evenkeel.map.CatalogHistory;
 import static io.microraft.MembershipChangeMode.ADD_LEARNER;
 import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
 import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
@@ -47,6 +48,10 @@ final class Membership {
   private static final String FOREIGN =
       "keeps its store and waits, because that of %s is of another cluster, which --new-cluster"
           + " made from the same settings; stop those on the wrong folders";
+
+  private static final String FORKED =
+      "keeps its store and waits, because its map has forked from that of %s; restart it to give"
+          + " up its side";
 
   private final ClusterConfig cluster;
   private final int index;
@@ -116,7 +121,7 @@ final class Membership {
             (_, failure) ->
                 new Report(
                     seat.holding(),
-                    failure == null ? new Lead(index, leader.committedRoster(), founders) : null),
+                    failure == null ? new Lead(index, leader.committedRoster(), founders, CatalogHistory.of(leader.map())) : null),
             loop);
   }
 
@@ -176,11 +181,22 @@ final class Membership {
     } else if (isForeign(leaders, Survey.Holding::differsFrom)) {
       stopRaft();
       announce(FOREIGN.formatted(RaftMember.name(lead.leader())));
+    } else if (hasForkedFrom(lead)) {
+      announce(FORKED.formatted(RaftMember.name(lead.leader())));
     } else {
       join(lead, leaders);
       return;
     }
     loop.schedule(PAUSE, this::step);
+  }
+
+  /** Only a restart says that its side is given up. Until then, that may yet elect a leader. */
+  private boolean hasForkedFrom(Lead lead) {
+    RaftRunner runner = runner();
+    return runner != null
+        && lead.history() != null
+        && !seat.store().founders().equals(lead.founders())
+        && CatalogHistory.haveForked(runner.map(), lead.history());
   }
 
   private boolean isForeign(Report report, BiPredicate<Survey.Holding, Survey.Holding> test) {

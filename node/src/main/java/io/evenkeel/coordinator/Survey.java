@@ -1,11 +1,16 @@
 package io.evenkeel.coordinator;
 
+import io.evenkeel.wire.Since;
+import io.evenkeel.map.CatalogHistory;
+import java.util.List;
 import io.evenkeel.runtime.NodeRequest;
 import io.microraft.MembershipChangeMode;
 import org.jspecify.annotations.Nullable;
 
 /** One coordinator's question to another: what does your disk hold, and do you lead? */
 record Survey() implements NodeRequest<Survey.Report> {
+  static final int HISTORY_LEVEL = 18;
+
   /**
    * The answer.
    *
@@ -32,8 +37,16 @@ record Survey() implements NodeRequest<Survey.Report> {
   /** A founding is committed before the layout is logged, so a log with a layout is sure of it. */
   record Origin(long founding, boolean laidOut) {}
 
-  /** A working leader's committed roster, and the one that its log starts from. */
-  record Lead(int leader, Roster roster, Roster founders) {}
+  /**
+   * A working leader's committed roster, and the one that its log starts from.
+   *
+   * @param history that of its map, or null from an earlier level
+   */
+  record Lead(
+      int leader,
+      Roster roster,
+      Roster founders,
+      @Since(HISTORY_LEVEL) @Nullable List<CatalogHistory.Point> history) {}
 
   /** Asks the leader for one change of the roster, if that of the log index is still in force. */
   record Admit(RaftMember member, MembershipChangeMode mode, long rosterIndex)

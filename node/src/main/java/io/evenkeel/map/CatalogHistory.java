@@ -58,10 +58,19 @@ public final class CatalogHistory {
     return text == null ? null : Point.parse(text.substring(text.lastIndexOf(' ') + 1));
   }
 
-  /** Whether the map has been through that point. */
-  public static boolean includes(ClusterMap map, Point point) {
-    return point.equals(endOf(map))
-        || of(map).stream().anyMatch(own -> own.token == point.token && own.count >= point.count);
+  /** Whether the map has been through that point. Every map has been through a null. */
+  public static boolean includes(ClusterMap map, @Nullable Point point) {
+    return point == null || point.equals(endOf(map)) || includes(of(map), point);
+  }
+
+  private static boolean includes(List<Point> history, Point point) {
+    return history.stream().anyMatch(own -> own.token == point.token && own.count >= point.count);
+  }
+
+  /** Whether the map and another's {@linkplain #of history} each have a change of their own. */
+  public static boolean haveForked(ClusterMap map, List<Point> history) {
+    Point end = endOf(map);
+    return end != null && !includes(history, end) && !includes(map, history.getLast());
   }
 
   /** Whether each of the two has a change that the other lacks. */
@@ -113,7 +122,7 @@ public final class CatalogHistory {
   }
 
   /** The last count of each token, the newest last. */
-  private static List<Point> of(ClusterMap map) {
+  public static List<Point> of(ClusterMap map) {
     String text = map.registry().get(ENTRY);
     return text == null
         ? List.of(new Point(EARLIER_LEADERS, Level16Dates.Items.of(map).latest()))

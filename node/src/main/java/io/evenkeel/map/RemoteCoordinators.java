@@ -17,7 +17,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The coordinators as a server or router reaches them. It may be used from any thread. */
+/**
+ * The coordinators as a server or router reaches them. It may be used from any thread.
+ *
+ * <p>Invariant: a command keeps the {@linkplain CatalogHistory history} under which it was
+ * submitted. Once this node has taken the map of another side of a fork, no attempt follows.
+ */
 public final class RemoteCoordinators implements CoordinatorClient {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
@@ -38,7 +43,8 @@ public final class RemoteCoordinators implements CoordinatorClient {
       boolean relayed,
       boolean canWait,
       @Nullable Intent intent,
-      Permit permit) {
+      Permit permit,
+      CatalogHistory.@Nullable Point history) {
     boolean needsTicket() {
       return intent != null || !permit.equals(Permit.ALWAYS);
     }
@@ -72,15 +78,16 @@ public final class RemoteCoordinators implements CoordinatorClient {
   public CompletableFuture<Outcome> submit(Command command, Intent intent, Permit permit) {
     ClusterMap map = maps.current();
     Intent ordered = intent.countsIn(map) ? intent : null;
+    CatalogHistory.Point history = CatalogHistory.endOf(map);
     return command instanceof Command.Order order && !order.equals(Command.NOTHING)
-        ? order(order, map.version(), loop.nowNanos(), ordered, permit)
-        : enqueue(command, false, ordered, permit);
+        ? order(order, map.version(), loop.nowNanos(), ordered, permit, history)
+        : enqueue(command, false, ordered, permit, history);
   }
 
   /** Sends the order as of each newer version in turn, until one of them judges it. */
   private CompletableFuture<Outcome> order(
-      Command.Order order, long version, long sinceNanos, @Nullable Intent intent, Permit permit) {
-    return enqueue(new Command.AsOf(version, order), false, intent, permit)
+      Command.Order order, long version, long sinceNanos, @Nullable Intent intent, Permit permit, CatalogHistory.@Nullable Point history) {
+    return enqueue(new Command.AsOf(version, order), false, intent, permit, history)
         .thenCompose(
             outcome -> {
               if (!(outcome instanceof Outcome.Rejected rejected)
@@ -89,16 +96,16 @@ public final class RemoteCoordinators implements CoordinatorClient {
               }
               return loop.nowNanos() - sinceNanos > PATIENCE_NANOS
                   ? CompletableFuture.completedFuture(new Outcome.Unknown())
-                  : order(order, rejected.version(), sinceNanos, intent, permit);
+                  : order(order, rejected.version(), sinceNanos, intent, permit, history);
             });
   }
 
   private CompletableFuture<Outcome> enqueue(
-      Command command, boolean relayed, @Nullable Intent intent, Permit permit) {
+      Command command, boolean relayed, @Nullable Intent intent, Permit permit, CatalogHistory.@Nullable Point history) {
     boolean canWait = relayed || Publications.canWait(command, maps.current());
     var waiting =
         new Waiting(
-            command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, intent, permit);
+            command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, intent, permit, history);
     // One with a ticket goes alone, and so does one that may be large.
     if (waiting.needsTicket() || Command.definitionChars(command) > 0) {
       loop.execute(() -> send(List.of(waiting), 0));
@@ -218,9 +225,12 @@ public final class RemoteCoordinators implements CoordinatorClient {
   }
 
   private CompletableFuture<CoordinatorCalls.Reply> relay(CoordinatorCalls.Submit request) {
+    if (!CatalogHistory.includes(maps.current(), request.history())) {
+      return CompletableFuture.completedFuture(new CoordinatorCalls.NotLeader(-1));
+    }
     return Futures.all(
             request.commands().stream()
-                .map(command -> enqueue(command, true, null, Permit.ALWAYS))
+                .map(command -> enqueue(command, true, null, Permit.ALWAYS, request.history()))
                 .toList())
         .thenApply(CoordinatorCalls.Done::new);
   }
@@ -233,11 +243,37 @@ public final class RemoteCoordinators implements CoordinatorClient {
         Stream.concat(batch.stream().map(Waiting::command), note).toList(),
         ticket,
         batch.getFirst().canWait(),
-        CatalogHistory.endOf(maps.current()));
+        historyOf(batch));
   }
 
-  private void send(List<Waiting> batch, int attempt) {
-    if (loop.nowNanos() - batch.getFirst().sinceNanos() > PATIENCE_NANOS
+  /** The newest that this node knows, unless it has just left that of one of the commands. */
+  private CatalogHistory.@Nullable Point historyOf(List<Waiting> batch) {
+    ClusterMap map = maps.current();
+    for (Waiting waiting : batch) {
+      if (!CatalogHistory.includes(map, waiting.history())) {
+        return waiting.history();
+      }
+    }
+    return CatalogHistory.endOf(map);
+  }
+
+  /** Gives up on the commands of a history that this node has left, and returns the others. */
+  private List<Waiting> withoutForked(List<Waiting> commands) {
+    ClusterMap map = maps.current();
+    var kept = new ArrayList<Waiting>();
+    for (Waiting waiting : commands) {
+      if (CatalogHistory.includes(map, waiting.history())) {
+        kept.add(waiting);
+      } else {
+        waiting.outcome().complete(new Outcome.Unknown());
+      }
+    }
+    return kept;
+  }
+
+  private void send(List<Waiting> commands, int attempt) {
+    List<Waiting> batch = withoutForked(commands);
+    if (batch.isEmpty() || loop.nowNanos() - batch.getFirst().sinceNanos() > PATIENCE_NANOS
         || batch.getFirst().permit().state() == Permit.State.ENDED) {
       batch.forEach(waiting -> waiting.outcome().complete(new Outcome.Unknown()));
       return;

@@ -1,5 +1,8 @@
 package io.evenkeel.coordinator;
 
+import java.time.Duration;
+import io.evenkeel.map.Outcome;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
@@ -99,6 +102,40 @@ class DeclaredLostTest extends RestorableCluster {
     assertThat(farMap().version())
         .as("the leaders do not pass each other for ever")
         .isEqualTo(version);
+  }
+
+  @Test
+  void aCoordinatorThatLosesItsLeaderJoinsTheOtherSideOnlyAtItsRestart() {
+    forkAndHeal(new Command.SetEntry("near", null, "1"), new Command.SetEntry("far", null, "1"));
+    for (int coordinator : List.of(1, 2)) {
+      rig.coordinators.kill(coordinator);
+      rig.world.runFor(LONG);
+    }
+    assertThat(rig.coordinators.get(0).leads()).isTrue();
+
+    List.of(1, 2).forEach(rig.coordinators::start);
+    rig.await("all to work", rig.coordinators::allWork);
+    assertThat(rig.leadersMap().registry()).containsKey("near").doesNotContainKey("far");
+  }
+
+  @Test
+  void aCommandThatWaitsWhileItsRouterChangesSidesIsNotAppliedByTheOther() {
+    Rig.Follower router = client;
+    var outcomes = new ArrayList<Outcome>();
+    forkAndHeal(
+        () -> apply(new Command.SetEntry("near", null, "1")),
+        () -> {
+          IntStream.range(0, 20).forEach(i -> apply(new Command.SetEntry("far" + i, null, "1")));
+          rig.coordinators.kill(0);
+          router.coordinators().submit(new Command.SetEntry("late", null, "1")).thenAccept(outcomes::add);
+          Address far = rig.coordinators.address(farLeader());
+          long version = farMap().version();
+          router.node().schedule(Duration.ofSeconds(1), () -> router.maps().heard(far, version));
+        });
+
+    assertThat(router.maps().current().registry()).containsKey("far0");
+    assertThat(farMap().registry()).doesNotContainKey("late");
+    assertThat(outcomes).containsExactly(new Outcome.Unknown());
   }
 
   private int farLeader() {
