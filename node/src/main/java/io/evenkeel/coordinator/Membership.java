@@ -1,6 +1,5 @@
 package io.evenkeel.coordinator;
 
-import io.evenkeel.map.CatalogHistory;
 import static io.microraft.MembershipChangeMode.ADD_LEARNER;
 import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
 import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
@@ -11,6 +10,7 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.coordinator.Survey.Admit;
 import io.evenkeel.coordinator.Survey.Lead;
 import io.evenkeel.coordinator.Survey.Report;
+import io.evenkeel.map.CatalogHistory;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.MapState;
@@ -48,10 +48,6 @@ final class Membership {
   private static final String FOREIGN =
       "keeps its store and waits, because that of %s is of another cluster, which --new-cluster"
           + " made from the same settings; stop those on the wrong folders";
-
-  private static final String FORKED =
-      "keeps its store and waits, because its map has forked from that of %s; restart it to give"
-          + " up its side";
 
   private final ClusterConfig cluster;
   private final int index;
@@ -121,7 +117,13 @@ final class Membership {
             (_, failure) ->
                 new Report(
                     seat.holding(),
-                    failure == null ? new Lead(index, leader.committedRoster(), founders, CatalogHistory.of(leader.map())) : null),
+                    failure == null
+                        ? new Lead(
+                            index,
+                            leader.committedRoster(),
+                            founders,
+                            CatalogHistory.of(leader.map()))
+                        : null),
             loop);
   }
 
@@ -182,7 +184,9 @@ final class Membership {
       stopRaft();
       announce(FOREIGN.formatted(RaftMember.name(lead.leader())));
     } else if (hasForkedFrom(lead)) {
-      announce(FORKED.formatted(RaftMember.name(lead.leader())));
+      announce(
+          "keeps its store and waits, because its map has forked from that of %s; restart it to give up its side"
+              .formatted(RaftMember.name(lead.leader())));
     } else {
       join(lead, leaders);
       return;

@@ -1,10 +1,10 @@
 package io.evenkeel.coordinator;
 
-import io.evenkeel.wire.Since;
 import io.evenkeel.map.CatalogHistory;
-import java.util.List;
 import io.evenkeel.runtime.NodeRequest;
+import io.evenkeel.wire.Since;
 import io.microraft.MembershipChangeMode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One coordinator's question to another: what does your disk hold, and do you lead? */

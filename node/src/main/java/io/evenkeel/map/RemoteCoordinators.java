@@ -86,7 +86,12 @@ public final class RemoteCoordinators implements CoordinatorClient {
 
   /** Sends the order as of each newer version in turn, until one of them judges it. */
   private CompletableFuture<Outcome> order(
-      Command.Order order, long version, long sinceNanos, @Nullable Intent intent, Permit permit, CatalogHistory.@Nullable Point history) {
+      Command.Order order,
+      long version,
+      long sinceNanos,
+      @Nullable Intent intent,
+      Permit permit,
+      CatalogHistory.@Nullable Point history) {
     return enqueue(new Command.AsOf(version, order), false, intent, permit, history)
         .thenCompose(
             outcome -> {
@@ -101,11 +106,22 @@ public final class RemoteCoordinators implements CoordinatorClient {
   }
 
   private CompletableFuture<Outcome> enqueue(
-      Command command, boolean relayed, @Nullable Intent intent, Permit permit, CatalogHistory.@Nullable Point history) {
+      Command command,
+      boolean relayed,
+      @Nullable Intent intent,
+      Permit permit,
+      CatalogHistory.@Nullable Point history) {
     boolean canWait = relayed || Publications.canWait(command, maps.current());
     var waiting =
         new Waiting(
-            command, new CompletableFuture<>(), loop.nowNanos(), relayed, canWait, intent, permit, history);
+            command,
+            new CompletableFuture<>(),
+            loop.nowNanos(),
+            relayed,
+            canWait,
+            intent,
+            permit,
+            history);
     // One with a ticket goes alone, and so does one that may be large.
     if (waiting.needsTicket() || Command.definitionChars(command) > 0) {
       loop.execute(() -> send(List.of(waiting), 0));
@@ -273,7 +289,8 @@ public final class RemoteCoordinators implements CoordinatorClient {
 
   private void send(List<Waiting> commands, int attempt) {
     List<Waiting> batch = withoutForked(commands);
-    if (batch.isEmpty() || loop.nowNanos() - batch.getFirst().sinceNanos() > PATIENCE_NANOS
+    if (batch.isEmpty()
+        || loop.nowNanos() - batch.getFirst().sinceNanos() > PATIENCE_NANOS
         || batch.getFirst().permit().state() == Permit.State.ENDED) {
       batch.forEach(waiting -> waiting.outcome().complete(new Outcome.Unknown()));
       return;

@@ -1,8 +1,5 @@
 package io.evenkeel.coordinator;
 
-import java.time.Duration;
-import io.evenkeel.map.Outcome;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
@@ -11,6 +8,7 @@ import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LossCheck;
 import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.MapState;
+import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Address;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,22 +118,26 @@ class DeclaredLostTest extends RestorableCluster {
 
   @Test
   void aCommandThatWaitsWhileItsRouterChangesSidesIsNotAppliedByTheOther() {
-    Rig.Follower router = client;
-    var outcomes = new ArrayList<Outcome>();
-    forkAndHeal(
-        () -> apply(new Command.SetEntry("near", null, "1")),
-        () -> {
-          IntStream.range(0, 20).forEach(i -> apply(new Command.SetEntry("far" + i, null, "1")));
-          rig.coordinators.kill(0);
-          router.coordinators().submit(new Command.SetEntry("late", null, "1")).thenAccept(outcomes::add);
-          Address far = rig.coordinators.address(farLeader());
-          long version = farMap().version();
-          router.node().schedule(Duration.ofSeconds(1), () -> router.maps().heard(far, version));
-        });
+    forkAndHeal(new Command.SetEntry("near", null, "1"), new Command.SetEntry("far", null, "1"));
+    var address = new Address("router-1", 1);
+    for (Address near :
+        List.of(
+            rig.coordinators.address(0),
+            servers.get(0).node().self(),
+            servers.get(1).node().self())) {
+      rig.world.cut(address, near);
+      rig.world.cut(near, address);
+    }
+    Rig.Follower router = rig.follower(address, List.of());
+    rig.await("the far map", () -> router.maps().current().registry().containsKey("far"));
+    List.of(1, 2).forEach(rig.coordinators::kill);
+    var waiting = router.coordinators().submit(new Command.SetEntry("late", null, "1"));
+    rig.world.heal();
+    router.node().execute(() -> router.maps().heard(rig.coordinators.address(0), Long.MAX_VALUE));
+    rig.await("the near map", () -> router.maps().current().registry().containsKey("near"));
 
-    assertThat(router.maps().current().registry()).containsKey("far0");
-    assertThat(farMap().registry()).doesNotContainKey("late");
-    assertThat(outcomes).containsExactly(new Outcome.Unknown());
+    assertThat(rig.await(waiting)).isEqualTo(new Outcome.Unknown());
+    assertThat(rig.coordinators.get(0).map().registry()).doesNotContainKey("late");
   }
 
   private int farLeader() {
