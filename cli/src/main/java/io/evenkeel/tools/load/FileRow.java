@@ -3,6 +3,7 @@ package io.evenkeel.tools.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One record of a file. Its line is the one on which it starts. */
@@ -40,6 +41,9 @@ sealed interface FileRow {
 
   /** A table's headings as they are written, and the field that each becomes. */
   record Columns(List<String> headings, List<String> fields, char separator) implements FileRow {}
+
+  /** The fields of an XML feed that are in another namespace than its listings. */
+  record Extensions(Set<String> fields) implements FileRow {}
 
   /** Something that the reader decided, and the user should know. */
   record Note(String text) implements FileRow {}

@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ final class FileSurvey implements Consumer<FileRow> {
   private final Map<String, FieldSurvey> fields = new LinkedHashMap<>();
   private final List<String> notes = new ArrayList<>();
   private FileRow.Columns columns = new FileRow.Columns(List.of(), List.of(), ',');
+  private Set<String> extensions = Set.of();
   private long listings;
   private long withIds;
   private long deleted;
@@ -49,6 +52,7 @@ final class FileSurvey implements Consumer<FileRow> {
       }
       case FileRow.Deleted _ -> deleted++;
       case FileRow.Columns given -> columns = given;
+      case FileRow.Extensions given -> extensions = given.fields();
       case FileRow.Note note -> notes.add(note.text());
       case FileRow.ExportStart start -> exportStart = start;
       case FileRow.ExportEnd end -> exportEnd = end;
@@ -122,9 +126,24 @@ final class FileSurvey implements Consumer<FileRow> {
     return columns.separator() == ';';
   }
 
+  /**
+   * An extension's field that has a likelier name for an id than the feed's own, if there is one.
+   * It may be the employer's id, but release 0.3.0 picked it.
+   */
+  @Nullable String passedOverId() {
+    String likeliest = Ids.guessed(fields().keySet()).guessedField();
+    return Objects.equals(likeliest, ownIds().guessedField()) ? null : likeliest;
+  }
+
+  private Ids ownIds() {
+    Ids own =
+        Ids.guessed(fields().keySet().stream().filter(name -> !extensions.contains(name)).toList());
+    return own.guessedField() == null ? Ids.guessed(fields().keySet()) : own;
+  }
+
   /** Throws if the guess would pass over a new table's {@code _id} column. */
   Ids guessIds(boolean sameFeed) {
-    Ids ids = Ids.guessed(fields().keySet());
+    Ids ids = ownIds();
     int own = columns.headings().indexOf(Ids.OWN);
     if (!sameFeed
         && own >= 0

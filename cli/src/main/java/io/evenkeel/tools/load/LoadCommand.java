@@ -156,6 +156,9 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(names = "--parallel", paramLabel = "N", description = "Requests in flight. Default: 6.")
   private int parallel = 6;
 
+  /** Set if the index has ids from a field that is no longer picked. */
+  private @Nullable String earlierIdField;
+
   @Override
   public Integer call() throws IOException {
     if (parallel < 1 || parallel > 256) {
@@ -217,6 +220,7 @@ public final class LoadCommand implements Callable<Integer> {
     JsonNode defined = found == null ? wanted : found;
     if (found != null) {
       requireSame(target, survey, wanted, found);
+      earlierIdField = earlierIdField(target, survey);
     } else if (survey.exported() == null) {
       defined = target.resolve(wanted).orElse(null);
       if (defined
@@ -378,12 +382,29 @@ public final class LoadCommand implements Callable<Integer> {
     if (contentIds && survey.exported() != null) {
       throw new CommandException("An export keeps its ids, so --content-ids cannot apply to it.");
     }
+    if (earlierIdField != null) {
+      return Ids.guessed(List.of(earlierIdField));
+    }
     if (idField == null) {
       return contentIds ? Ids.ofContent() : survey.guessIds(sameFeed);
     }
     return idField.equals(Ids.OWN) && survey.bringsIds()
         ? Ids.own()
         : Ids.from(survey.requireField("--id-field", idField));
+  }
+
+  /** A feed keeps the ids that it has in the index, but no listing is replaced on their word. */
+  private @Nullable String earlierIdField(TargetIndex target, FileSurvey survey) {
+    String field = idField == null && !contentIds ? survey.passedOverId() : null;
+    if (field == null || !target.hasIdsFrom(field)) {
+      return null;
+    }
+    if (sameFeed) {
+      throw new CommandException(
+          "The index has ids from %s, which is in another namespace and may not be a listing's own; pass --id-field %s if it is, or load the feed into a new index."
+              .formatted(Quote.of(field), field));
+    }
+    return field;
   }
 
   private @Nullable String guessedField(FileSurvey survey) {

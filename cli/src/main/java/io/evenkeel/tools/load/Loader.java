@@ -70,7 +70,11 @@ final class Loader implements Consumer<FileRow> {
       case FileRow.Listing listing -> load(listing);
       case FileRow.Deleted deleted -> delete(deleted);
       case FileRow.Unreadable bad -> tally.refuse(bad.line(), bad.reason());
-      case FileRow.Columns _, FileRow.Note _, FileRow.ExportStart _, FileRow.ExportEnd _ -> {
+      case FileRow.Columns _,
+          FileRow.Extensions _,
+          FileRow.Note _,
+          FileRow.ExportStart _,
+          FileRow.ExportEnd _ -> {
         return;
       }
     }

@@ -6,7 +6,8 @@ import java.io.IOException;
 
 /**
  * A dump's text with those escapes read that the CSV parser does not know. PostgreSQL writes {@code
- * \v} for a word processor's line break. Only reads into an array are filtered.
+ * \v} for a word processor's line break. MySQL leaves a carriage return bare, where the parser
+ * would end the row, so that gets its escape. Only reads into an array are filtered.
  */
 final class RareEscapes extends FilterReader {
   /** Stands for a cell of {@code \N}, which the parser would not tell from the text {@code \\N}. */
@@ -24,22 +25,47 @@ final class RareEscapes extends FilterReader {
 
   private boolean atCellStart = true;
 
-  RareEscapes(BufferedReader text, char separator) {
+  /** Whether rows end at line feeds. In an old Mac's file they end at carriage returns. */
+  private final boolean hasLineFeeds;
+
+  /** Whether the backslash of a carriage return has been passed on, and its letter is next. */
+  private boolean owesReturn;
+
+  RareEscapes(BufferedReader text, char separator) throws IOException {
     super(text);
     this.separator = separator;
+    text.mark(ListingFile.MAX_ROW_CHARS + 1);
+    int next = 0;
+    for (int left = ListingFile.MAX_ROW_CHARS; left > 0 && next >= 0 && next != '\n'; left--) {
+      next = text.read();
+    }
+    text.reset();
+    hasLineFeeds = next == '\n';
   }
 
   @Override
   public int read(char[] buffer, int offset, int length) throws IOException {
     int count = 0;
-    for (int next; count < length && (next = in.read()) >= 0; count++) {
+    for (int next; count < length && (next = owesReturn ? 'r' : in.read()) >= 0; count++) {
       char letter = (char) next;
+      owesReturn = letter == '\r' && !guarded && hasLineFeeds && !endsRowNext();
+      if (owesReturn) {
+        buffer[offset + count] = '\\';
+        continue;
+      }
       boolean endsCell = !guarded && endsCell(letter);
       guarded = !guarded && letter == '\\';
       buffer[offset + count] = guarded ? afterBackslash() : letter;
       atCellStart = endsCell;
     }
     return count == 0 && length > 0 ? -1 : count;
+  }
+
+  private boolean endsRowNext() throws IOException {
+    in.mark(1);
+    int next = in.read();
+    in.reset();
+    return next < 0 || next == '\n';
   }
 
   private boolean endsCell(int next) {

@@ -1,6 +1,7 @@
 package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The index that a file is loaded into. A reply with a part missing is asked for again. */
 record TargetIndex(ClusterClient client, String name) {
   private static final int IDS_PER_READ = 2000;
+  private static final int IDS_PER_SAMPLE = 1000;
 
   String path() {
     return "/" + Request.escape(name);
@@ -77,11 +79,12 @@ record TargetIndex(ClusterClient client, String name) {
   private Map<String, Stored> readAtOnce(List<String> ids, boolean sources) {
     var found = new HashMap<String, Stored>();
     var retry = new Retry();
-    String path = path() + "/_mget?_source=" + sources;
+    String path = path() + "/_mget?deleted=true&_source=" + sources;
     for (List<String> left = ids; !left.isEmpty(); ) {
       Response reply =
-          retry.send(client, Request.post(path + "&deleted=true", Map.of("ids", left)));
-      if (lacks(reply, "deleted")) {
+          retry.send(client, Request.post(path + "&excluded=true", Map.of("ids", left)));
+      if (lacks(reply, "excluded")) {
+        requireWholeGets(sources);
         reply = retry.send(client, Request.post(path, Map.of("ids", left)));
       }
       if (reply.status() == 413 && left.size() > 1) {
@@ -105,6 +108,30 @@ record TargetIndex(ClusterClient client, String name) {
           .ifPresent(failed -> retry.pause(client, failed.at("/error/reason").asText()));
     }
     return found;
+  }
+
+  /** A router of 0.3.0 cannot show the fields that the mapping excludes from sources. */
+  private void requireWholeGets(boolean sources) {
+    Definitions.Found index = sources ? find() : null;
+    if (index != null && !index.definition().at("/mappings/_source/excludes").isEmpty()) {
+      throw new CommandException(
+          "This router cannot show the index's _source.excludes, so rows cannot be compared with it; upgrade the router, or pass --id-field.");
+    }
+  }
+
+  /** Whether some of the first listings that have the field got their ids from it. */
+  boolean hasIdsFrom(String field) {
+    Map<String, ?> exists = Map.of("exists", Map.of("field", field));
+    Map<String, ?> any =
+        Map.of("bool", Map.of("should", List.of(exists, Map.of("match_all", Map.of()))));
+    Map<String, ?> search = Map.of("size", IDS_PER_SAMPLE, "_source", List.of(field), "query", any);
+    Request request = Request.post(path() + "/_search?allow_partial_search_results=false", search);
+    return JsonRows.parse(new Retry().send(client, request).orThrow().body())
+        .at("/hits/hits")
+        .valueStream()
+        .anyMatch(
+            hit ->
+                hit.path("_id").equals(TextNode.valueOf(hit.path("_source").path(field).asText())));
   }
 
   /** The first id of a listing that passes the test. It may read the whole index. */

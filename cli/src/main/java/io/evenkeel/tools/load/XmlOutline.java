@@ -188,6 +188,14 @@ final class XmlOutline {
     return attributes.values();
   }
 
+  /** The fields that come from another namespace, such as {@code id} from {@code company:id}. */
+  Stream<String> extensionFields() {
+    return Stream.concat(
+            elements().stream().filter(child -> !child.namespace().equals(namespace())),
+            attributes().stream().filter(own -> !own.namespace().isEmpty()))
+        .map(XmlOutline::field);
+  }
+
   /** Itself and every element under it, outermost first. */
   Stream<XmlOutline> all() {
     return Stream.concat(Stream.of(this), elements().stream().flatMap(XmlOutline::all));

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import javax.xml.stream.XMLStreamException;
 import org.jsoup.parser.Tag;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,9 @@ final class XmlRows {
           new FileRow.Note(
               "Note: what lies outside them is not loaded: " + Quote.all(leftOut) + "."));
     }
+    sink.accept(
+        new FileRow.Extensions(
+            listings.stream().flatMap(XmlOutline::extensionFields).collect(Collectors.toSet())));
     new XmlRows(xml, listings, sink).readIn(document);
   }
 

@@ -44,6 +44,19 @@ class BackslashesTest {
     assertThat(texts(DUMP + "2|a/\nb/|c|1\n3|d|2\n", null)).containsExactly("Cook", "a\nb\tc", "d");
   }
 
+  /** {@code INTO OUTFILE} guards the line feed, and {@code mysql --batch} spells it. */
+  @Test
+  void aBareCarriageReturnEndsNoRowOfADump() throws IOException {
+    assertThat(texts(DUMP + "2|a\r/\nb|1\n3|c\r/nd\re|1\r\n4|f|1\r", null))
+        .containsExactly("Cook", "a\r\nb", "c\r\nd\re", "f");
+  }
+
+  @Test
+  void unlessItHasNoLineFeeds() throws IOException {
+    assertThat(texts((DUMP + "2|a/nb|1\n").replace('\n', '\r'), null))
+        .containsExactly("Cook", "a\nb");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

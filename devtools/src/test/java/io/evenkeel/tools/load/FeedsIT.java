@@ -3,6 +3,7 @@ package io.evenkeel.tools.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -466,6 +467,52 @@ class FeedsIT {
     load("id,_id,city\n7,a,Hull\n7,b,York\n", "--same-feed");
 
     assertThat(ids()).containsExactlyInAnyOrder("7", "7~2");
+  }
+
+  @Test
+  void rowsAreComparedInTheFieldsThatTheMappingExcludesToo() throws Exception {
+    cluster
+        .send("PUT", "/jobs", "{\"mappings\": {\"_source\": {\"excludes\": [\"city\", \"rank\"]}}}")
+        .orThrow();
+    String feed = "id,title,city\n1,Cook,York\n1,Cook,Hull\n";
+    load(feed);
+    load(feed);
+    load("id,title,city\n1,Cook,Hull\n", "--same-feed");
+    cluster.send("POST", "/jobs/_update/1", "{\"doc\": {\"rank\": 3}}").orThrow();
+
+    assertThatThrownBy(() -> load(feed)).hasMessageContaining("other listings");
+
+    JsonNode stored = cluster.send("GET", "/jobs/_export", "").json();
+    assertThat(stored.findValuesAsText("city")).containsExactlyInAnyOrder("York", "Hull");
+    assertThat(stored.findValuesAsText("rank")).containsExactly("3");
+  }
+
+  @Test
+  void aFeedsOwnIdGoesBeforeOneOfAnotherNamespace() throws Exception {
+    load(rss("a1", "900", "a2", "901"));
+
+    load(rss("a3", "900", "a2", "901"), "--same-feed");
+
+    assertThat(ids()).containsExactlyInAnyOrder("a1", "a2", "a3");
+  }
+
+  @Test
+  void anIndexThatHasIdsFromTheOtherNamespaceKeepsThemAndLosesNoListing() throws Exception {
+    load(rss("a1", "900", "a2", "901"), "--id-field=id");
+    load(rss("a1", "900", "a2", "901", "a3", "902"));
+
+    assertThatThrownBy(() -> load(rss("a4", "900", "a2", "901"), "--same-feed"))
+        .hasMessageContaining("--id-field id");
+
+    assertThat(ids()).containsExactlyInAnyOrder("900", "901", "902");
+    assertThat(source("900")).contains("a1");
+  }
+
+  /** Takes each item's guid, and then its employer's id. */
+  private static String rss(String... ids) {
+    String item = "<item><guid>%s</guid><title>Cook</title><company:id>%s</company:id></item>";
+    return "<rss xmlns:company='urn:company'><channel>%s</channel></rss>"
+        .formatted(item.repeat(ids.length / 2).formatted((Object[]) ids));
   }
 
   private static String towns(int first, int last, String title) {

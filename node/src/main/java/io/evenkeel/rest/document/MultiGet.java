@@ -41,11 +41,13 @@ final class MultiGet {
   private final List<Wanted> wanted = new ArrayList<>();
   private final Map<String, Map<String, Integer>> positionsByIndex = new HashMap<>();
   private final boolean showsDeletes;
+  private final boolean showsExcluded;
   private final Audit audit;
 
-  private MultiGet(boolean showsDeletes, Audit audit) {
-    this.audit = audit;
-    this.showsDeletes = showsDeletes;
+  private MultiGet(RestRequest request) {
+    audit = request.audit();
+    showsDeletes = request.params().flag("deleted", false);
+    showsExcluded = request.params().flag("excluded", false);
   }
 
   static MultiGet parse(RestRequest request) {
@@ -53,7 +55,7 @@ final class MultiGet {
     Invalid.refuseUnknownFields("[mget]", body, Set.of("docs", "ids"));
     String index = request.params().get("index");
     SourceFilter filter = ReadEndpoints.shown(request.params());
-    var get = new MultiGet(request.params().flag("deleted", false), request.audit());
+    var get = new MultiGet(request);
     for (Map.Entry<String, JsonNode> field : body.properties()) {
       if (!field.getValue().isArray()) {
         throw ApiException.badRequest("[" + field.getKey() + "] must be an array");
@@ -109,7 +111,7 @@ final class MultiGet {
     var results = new HashMap<String, CompletableFuture<ReadEndpoints.Read>>();
     positionsByIndex.forEach(
         (index, positions) ->
-            results.put(index, reads.read(index, List.copyOf(positions.keySet()))));
+            results.put(index, reads.read(index, List.copyOf(positions.keySet()), showsExcluded)));
     return CompletableFuture.allOf(results.values().toArray(CompletableFuture[]::new))
         .handle(
             (_, _) -> {

@@ -68,7 +68,7 @@ public final class ReadEndpoints {
             .params("version", "version_type"),
         route("mget", request -> MultiGet.parse(request).answer(this))
             .on("GET POST", "/_mget", "/{index}/_mget")
-            .params("stored_fields", "deleted")
+            .params("stored_fields", "deleted", "excluded")
             .body(Limits.JSON_BODY_BYTES));
   }
 
@@ -142,7 +142,12 @@ public final class ReadEndpoints {
     return read(params.require("index"), List.of(params.require("id")));
   }
 
-  CompletableFuture<Read> read(String name, List<String> ids) {
+  private CompletableFuture<Read> read(String name, List<String> ids) {
+    return read(name, ids, /* withExcluded= */ false);
+  }
+
+  /** The excluded fields are those of the mapping. Hidden ones are never shown. */
+  CompletableFuture<Read> read(String name, List<String> ids, boolean withExcluded) {
     return indexes.reading(
         name,
         index -> {
@@ -151,7 +156,10 @@ public final class ReadEndpoints {
                   ? read
                   : read.thenApplyAsync(
                       found -> shown(index, found), Platform.threads(Thread::startVirtualThread)))
-              .thenApply(results -> new Read(index.name(), underMapping(index, results)));
+              .thenApply(
+                  results ->
+                      new Read(
+                          index.name(), withExcluded ? results : underMapping(index, results)));
         });
   }
 
