@@ -44,7 +44,8 @@ import org.slf4j.LoggerFactory;
  * @param history the end of the map's when these were called. They never cross a fork from there,
  *     so a file is announced only to the side that knew the one before
  */
-record BranchWitnesses(RouterMap coordination, Calls calls, CatalogHistory.@Nullable Point history) {
+record BranchWitnesses(
+    RouterMap coordination, Calls calls, CatalogHistory.@Nullable Point history) {
   private static final Logger LOG = LoggerFactory.getLogger(BranchWitnesses.class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -80,7 +81,11 @@ record BranchWitnesses(RouterMap coordination, Calls calls, CatalogHistory.@Null
       // A note that came later could reach disks that were put back meanwhile.
       long endNanos = Platform.nanoTime() + COORDINATORS_PATIENCE.toNanos();
       Permit inTime =
-          () -> Platform.nanoTime() - endNanos < 0 && CatalogHistory.includes(coordination.map(), history) ? Permit.State.HOLDS : Permit.State.ENDED;
+          () ->
+              Platform.nanoTime() - endNanos < 0
+                      && CatalogHistory.includes(coordination.map(), history)
+                  ? Permit.State.HOLDS
+                  : Permit.State.ENDED;
       try {
         var _ = coordination.submit(new Command.NoteFile(branch.label(), millis), inTime);
       } catch (ApiException e) {

@@ -1,7 +1,9 @@
 package io.evenkeel.backup;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Rollbacks;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
@@ -22,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * Keeps what a cluster writes to a repository on the {@link Branch} of its present history. A
  * branch goes on only if the {@link BranchWitnesses} know its newest file. A cluster whose servers
  * have all restarted goes on under a new label, so a copy's files can be told from the original's.
- * Every method blocks, and throws a 503 if too few of them answer. One is for one attempt, since its
- * witnesses are of one history.
+ * Every method blocks, and throws a 503 if too few of them answer. One is for one attempt, since
+ * its witnesses are of one history.
  */
 public final class Branching {
   private static final Logger LOG = LoggerFactory.getLogger(Branching.class);
@@ -79,12 +81,20 @@ public final class Branching {
       }
       refuseIfSetAside(branches, last, ends);
       LOG.warn("The cluster's disks are older than a repository's log, which begins a new branch");
-      return begin(
+      Branch next =
           last.next(
               branches.numberAfter(last),
               known.getAsLong() > 0 ? known.getAsLong() : keptMillis(newest),
               ends.ofAll(newest),
-              parts.time().millis()));
+              parts.time().millis());
+      if (lacksShippedWrites(next, newest) && !hasRunOn(line, ends)) {
+        // This comes first, since nothing tells of the loss once the branch has begun.
+        var _ =
+            parts
+                .coordination()
+                .submit(Rollbacks.missing(next.keptMillis(), next.givenUpMillis()), Permit.ALWAYS);
+      }
+      return begin(next);
     }
     if (map.featureLevel() >= Witness.LEVEL && !witnesses.haveWritten(last)) {
       refuseIfSetAside(branches, last, ends);
@@ -105,6 +115,41 @@ public final class Branching {
       return last;
     }
     return begin(last.relabelled(lastMillisOf(last), parts.time().millis()));
+  }
+
+  /**
+   * Whether the log went on under those labels from where the next branch leaves it, by writes that
+   * no operator has given up on since.
+   */
+  private boolean lacksShippedWrites(Branch next, List<Branch> labels) {
+    var log = new Log(archive.blobs());
+    List<String> rounds =
+        log.rounds().stream()
+            .filter(round -> labels.stream().anyMatch(label -> label.labels(Log.uuidOf(round))))
+            .toList();
+    long acceptedMillis = Rollbacks.acceptedMillis(parts.coordination().map());
+    if (rounds.isEmpty()
+        || Log.millisOf(rounds.getLast()) <= Math.max(next.keptMillis(), acceptedMillis)) {
+      return false;
+    }
+    try {
+      return rounds.reversed().stream()
+          .filter(round -> Log.millisOf(round) <= next.keptMillis())
+          .findFirst()
+          .map(kept -> !log.read(kept).reached().equals(log.read(rounds.getLast()).reached()))
+          .orElse(true);
+    } catch (Damage _) {
+      return true;
+    }
+  }
+
+  /** Whether it has run ever since its own last file, so that the later ones are a copy's. */
+  private boolean hasRunOn(List<Branch> line, Ends ends) {
+    return line.reversed().stream()
+        .filter(this::isOwn)
+        .findFirst()
+        .filter(own -> witnesses.haveRunSince(own, ends.of(own)))
+        .isPresent();
   }
 
   /** The time of the newest file that old disks know under any of these labels, or 0. */

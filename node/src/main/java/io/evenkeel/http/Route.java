@@ -179,6 +179,17 @@ public final class Route {
     return this;
   }
 
+  /** Runs a check, which may throw an ApiException, before each request. */
+  public Route after(Runnable check) {
+    Handler plain = handler;
+    handler =
+        request -> {
+          check.run();
+          return plain.handle(request);
+        };
+    return this;
+  }
+
   /** If it changes anything, gives each request a second permit, by how long ago it was read. */
   public Route within(Function<Duration, Permit> permits) {
     if (role != Role.READ) {

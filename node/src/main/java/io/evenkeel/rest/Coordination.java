@@ -10,6 +10,7 @@ import io.evenkeel.map.Health;
 import io.evenkeel.map.Intent;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.map.Rollbacks;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ShapeCache;
 import io.evenkeel.placement.TreeBalanceClient;
@@ -220,6 +221,11 @@ public final class Coordination {
       problems.addFirst(STUCK);
     }
     rollback(map).ifPresent(problems::add);
+    String behindLog = Rollbacks.problem(map);
+    if (behindLog != null) {
+      problems.add(behindLog);
+      stuck = true;
+    }
     problems.addAll(known.problems());
     List<Standing> idle =
         Objects.requireNonNull(lastPoll.get()).standings().stream()
@@ -290,6 +296,14 @@ public final class Coordination {
                         ? ""
                         : " Start any that is down, or use declare-lost if its disk is gone for good."))
         .findAny();
+  }
+
+  /** Throws a 503 while a shipped log has writes that the disks lack. */
+  public void requireNoRollback() {
+    String problem = Rollbacks.problem(map());
+    if (problem != null) {
+      throw ApiException.blocked(problem);
+    }
   }
 
   /** Which groups the coordinators keep down, because their disks have gone back in time. */

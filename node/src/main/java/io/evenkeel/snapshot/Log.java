@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -110,6 +111,14 @@ public record Log(Blobs blobs) {
 
     public boolean isOf(ClusterMap cluster) {
       return parts.stream().anyMatch(part -> part.index.isOf(cluster));
+    }
+
+    /** The next sequence number of each range of each index. Only a write or a split changes it. */
+    public Map<IndexId, List<Long>> reached() {
+      return parts.stream()
+          .collect(
+              Collectors.toMap(
+                  Part::index, part -> Lists.map(part.stretches, each -> each.to().nextSeqNo())));
     }
 
     /** Whether its end can be restored. That of a scan cannot, until another round follows. */

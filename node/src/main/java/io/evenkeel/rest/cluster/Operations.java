@@ -15,6 +15,7 @@ import io.evenkeel.map.Intent;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.LossCheck;
 import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.Rollbacks;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.Wish;
 import io.evenkeel.rest.Coordination;
@@ -22,6 +23,7 @@ import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,9 +39,14 @@ public final class Operations {
   private final Coordination coordination;
   private final RemoteCoordinators coordinators;
   private final Supplier<Set<Address>> routers;
+  private final InstantSource time;
 
   public Operations(
-      Coordination coordination, RemoteCoordinators coordinators, Supplier<Set<Address>> routers) {
+      Coordination coordination,
+      RemoteCoordinators coordinators,
+      Supplier<Set<Address>> routers,
+      InstantSource time) {
+    this.time = time;
     this.routers = routers;
     this.coordination = coordination;
     this.coordinators = coordinators;
@@ -112,7 +119,13 @@ public final class Operations {
     ServerInfo server =
         server(node, coordination.latest().exceptionally(_ -> coordination.map()).join());
     refuseIfFound(node, lossCheck().findsServer(server).join());
+    ClusterMap before = coordination.map();
     coordination.apply(new Command.DeclareLost(server.id()), request.permit());
+    if (before.groups().stream()
+        .anyMatch(group -> before.holdersLeft(group).equals(List.of(server.id())))) {
+      // The coordinators may hold it back until more servers are declared lost.
+      coordination.submitUnwatched(Rollbacks.giveUp(before, time.millis()));
+    }
     return RestResponse.ok(body);
   }
 
@@ -159,10 +172,17 @@ public final class Operations {
     }
     List<LogPosition> ends =
         standings.stream().flatMap(each -> each.rolledBack().stream()).distinct().toList();
-    if (ends.isEmpty()) {
+    ClusterMap map = coordination.latest().exceptionally(_ -> coordination.map()).join();
+    if (ends.isEmpty() && Rollbacks.problem(map) == null) {
       throw ApiException.badRequest("no coordinator that answered has noticed a rollback");
     }
-    coordination.apply(new Command.AcceptRollback(ends), request.permit());
+    // These come first, so that no scroll goes on in a group that has gone back.
+    for (Command note : Rollbacks.accept(map, time.millis())) {
+      var _ = coordination.submit(note, request.permit());
+    }
+    if (!ends.isEmpty()) {
+      coordination.apply(new Command.AcceptRollback(ends), request.permit());
+    }
     return RestResponse.ok(Json.object().put("acknowledged", true).put("groups", ends.size()));
   }
 

@@ -51,9 +51,15 @@ final class BackupScript extends SnapshotRun {
     ok("PUT", REPOSITORY + "/s?wait_for_completion", "");
   }
 
-  /** Returns a moment between this write and the next. */
+  /** Returns a moment between this write and the next. It accepts a rollback that holds it up. */
   long add(int id) {
-    assertThat(send("PUT", "/jobs/_doc/" + id, "{}").status()).isEqualTo(201);
+    Answer answer = send("PUT", "/jobs/_doc/" + id, "{}");
+    if (answer.toString().contains("lack writes that it shipped")) {
+      ok("POST", "/_evenkeel/accept_rollback", "");
+      pass(1);
+      answer = send("PUT", "/jobs/_doc/" + id, "{}");
+    }
+    assertThat(answer.status()).isEqualTo(201);
     long moment = cluster.whole.time.millis();
     world.runFor(Duration.ofMillis(2));
     return moment;

@@ -1,0 +1,56 @@
+package io.evenkeel.map;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the map's registry says of acknowledged writes that the disks have lost: a period that a
+ * shipped log has shown to be missing, and when an operator last gave up on such writes. Times are
+ * in milliseconds since 1970.
+ */
+public final class Rollbacks {
+  private static final String MISSING = "rollback/missing";
+  private static final String ACCEPTED = "rollback/accepted";
+
+  private Rollbacks() {}
+
+  /** Why the cluster waits for an operator, or null if no log has writes that it lacks. */
+  public static @Nullable String problem(ClusterMap map) {
+    String missing = map.registry().get(MISSING);
+    return missing == null
+        ? null
+        : "The cluster's disks have gone back in time, and lack writes that it shipped to a repository %s. It takes no writes now. Start every node on its newest disk, or use accept-rollback to go on. A restore with --given-up brings back those writes."
+            .formatted(missing);
+  }
+
+  /** When an operator last gave up on writes, or 0. It differs after each time. */
+  public static long acceptedMillis(ClusterMap map) {
+    return Long.parseLong(map.registry().getOrDefault(ACCEPTED, "0"));
+  }
+
+  /** Has the cluster wait for an operator. The period's start is 0 if it is not known. */
+  public static Command missing(long fromMillis, long untilMillis) {
+    String from = fromMillis == 0 ? "" : "from " + Instant.ofEpochMilli(fromMillis) + " ";
+    return new Command.SetEntry(MISSING, null, from + "until " + Instant.ofEpochMilli(untilMillis));
+  }
+
+  /** Notes that an operator gives up on some writes from before that time. */
+  public static Command giveUp(ClusterMap map, long nowMillis) {
+    return new Command.SetEntry(
+        ACCEPTED,
+        map.registry().get(ACCEPTED),
+        Long.toString(Math.max(nowMillis, acceptedMillis(map) + 1)));
+  }
+
+  /** The same, and then ends any wait. They are to be applied in order. */
+  public static List<Command> accept(ClusterMap map, long nowMillis) {
+    var commands = new ArrayList<>(List.of(giveUp(map, nowMillis)));
+    String missing = map.registry().get(MISSING);
+    if (missing != null) {
+      commands.add(new Command.SetEntry(MISSING, missing, null));
+    }
+    return commands;
+  }
+}
