@@ -80,8 +80,18 @@ class RotationIT {
           Launcher.succeed("user", "retire", "ada", "--dir", dir);
           awaitStatus(first, 401);
           second.send(Request.get("/")).orThrow();
+          Request open = Request.post("/jobs/_search/point_in_time?keep_alive=1d");
+          String pit = second.send(open).orThrow().json().path("pit_id").asText();
+          String inPit = "{\"pit\": {\"id\": \"%s\"}}".formatted(pit);
+          cluster.send("POST", "/_search", inPit).orThrow();
           Launcher.succeed("user", "remove", "ada", "--dir", dir);
           awaitStatus(second, 401);
+          assertThat(
+                  Wait.until(
+                      Duration.ofSeconds(30),
+                      () -> cluster.send("POST", "/_search", inPit).status() == 404))
+              .as("a removed user's point in time ends")
+              .isTrue();
         }
       }
       assertThat(Launcher.run("user", "remove", "admin", "--dir", dir).err())

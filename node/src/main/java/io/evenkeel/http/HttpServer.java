@@ -24,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -44,6 +45,7 @@ public final class HttpServer implements AutoCloseable {
   private final Channel listener;
   private final Clients clients;
   private final @Nullable Supplier<Credentials> users;
+  private volatile Consumer<String> onRemoval = _ -> {};
 
   /** The open connections, and when they must go. */
   private record Clients(Map<Channel, ClientConnection> open, Departure departure) {}
@@ -142,16 +144,22 @@ public final class HttpServer implements AutoCloseable {
                       teams.get(ioThreads.placeOf((IoThread) channel.eventLoop())),
                       () -> teams.get(ioThreads.placeFor(seat)));
                 }));
+    var server = new HttpServer(ioThreads, listener, clients, credentials);
     if (https != null) {
-      https.watch();
+      https.watch(user -> server.onRemoval.accept(user));
       listener.closeFuture().addListener(_ -> https.close());
     }
-    return new HttpServer(ioThreads, listener, clients, credentials);
+    return server;
   }
 
   /** What health is to say of the users who are shut out. */
   public List<String> userProblems() {
     return users == null ? List.of() : users.get().problems();
+  }
+
+  /** Gives the listener the name of each user that leaves the credentials. It must not block. */
+  public void onUserRemoved(Consumer<String> listener) {
+    onRemoval = listener;
   }
 
   private static ChannelInitializer<Channel> pipeline(

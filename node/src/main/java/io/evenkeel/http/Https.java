@@ -8,6 +8,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /** A router's certificate, key and users, which may change while it runs. */
 record Https(HttpSecurity files, Reloaded<SslContext> tls, Reloaded<Credentials> users)
@@ -25,9 +27,16 @@ record Https(HttpSecurity files, Reloaded<SslContext> tls, Reloaded<Credentials>
         users);
   }
 
-  void watch() {
+  /** Tells the listener the name of each user that is removed. */
+  void watch(Consumer<String> onRemoval) {
     tls.watch(contents -> load(files, contents), _ -> {});
-    users.watch(contents -> users(files, contents), _ -> {});
+    var last = new AtomicReference<>(users.get());
+    users.watch(
+        contents -> users(files, contents),
+        now ->
+            last.getAndSet(now).roles().keySet().stream()
+                .filter(name -> now.passwords(name) == 0)
+                .forEach(onRemoval));
   }
 
   @Override

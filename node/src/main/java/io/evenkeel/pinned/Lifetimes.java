@@ -74,6 +74,12 @@ final class Lifetimes {
         .toList();
   }
 
+  /** Whether it has more than its grace left. */
+  boolean isOpen(long view) {
+    Life life = lives.get(view);
+    return life != null && life.leftMillis > GRACE_MILLIS;
+  }
+
   boolean has(long view) {
     return lives.containsKey(view);
   }

@@ -11,6 +11,7 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ShapeCache;
 import io.evenkeel.pinned.ViewMessages.CloseViews;
+import io.evenkeel.pinned.ViewMessages.CloseViewsOf;
 import io.evenkeel.pinned.ViewMessages.Holding;
 import io.evenkeel.pinned.ViewMessages.InUse;
 import io.evenkeel.pinned.ViewMessages.OpenView;
@@ -43,7 +44,10 @@ import java.util.function.LongConsumer;
  * or that answers no search, has it too. Thread-safe.
  */
 final class ViewKeeper {
-  static final int MOST_VIEWS = 2000;
+  static final int MOST_VIEWS = 3000;
+
+  /** A user may have so many views for each that is free, so each leaves a third for the next. */
+  private static final int OWN_PER_FREE = 2;
 
   /** Views end when they keep more than this on a disk that is low, or on one that is full. */
   private static final long MOST_BYTES_IF_LOW = 1L << 30;
@@ -88,6 +92,7 @@ final class ViewKeeper {
           return completedFuture(true);
         });
     calls.serve(CloseViews.class, loop, ask -> completedFuture(close(ask)));
+    calls.serve(CloseViewsOf.class, loop, ask -> completedFuture(close(ask)));
     calls.serve(ViewsInUse.class, loop, told -> completedFuture(hear(told)));
     loop.every(ViewTiming.TICK, this::tick);
   }
@@ -97,6 +102,7 @@ final class ViewKeeper {
   }
 
   private CompletableFuture<ViewOpened> open(OpenView ask) {
+    requireShare(ask.view());
     makeRoomFor(ask.view());
     lifetimes.use(ask.view(), 0, OPENING_MILLIS);
     List<Integer> groups = groups();
@@ -123,34 +129,51 @@ final class ViewKeeper {
     return new ViewOpened(copies, false);
   }
 
-  /** Views that have only their grace left make way for a new one. */
-  private void makeRoomFor(long view) {
-    int excess = lifetimes.count() + 1 - MOST_VIEWS;
-    if (excess <= 0 || lifetimes.has(view)) {
+  /** Throws a 429 if the view would be one too many for its user. */
+  private void requireShare(long view) {
+    if (lifetimes.isOpen(view)) {
       return;
     }
-    List<Long> spent = lifetimes.spent().stream().limit(excess).toList();
-    unpin(spent);
-    if (spent.size() < excess) {
+    List<Long> open = lifetimes.all().stream().filter(lifetimes::isOpen).toList();
+    long own = open.stream().filter(each -> ViewIds.ownerOf(each) == ViewIds.ownerOf(view)).count();
+    if (own >= (long) OWN_PER_FREE * (MOST_VIEWS - open.size())) {
       throw ApiException.overloaded(
-          "at most %d scrolls can be open at once. Clear those that are no longer read, or give them a shorter [scroll]"
-              .formatted(MOST_VIEWS));
+          "this user can have at most %d scrolls and points in time open, beside the %d of other users. Clear those that are no longer read, or give them a shorter [scroll]"
+              .formatted(own, open.size() - own));
     }
   }
 
+  /** Views that have only their grace left make way for a new one. */
+  private void makeRoomFor(long view) {
+    int excess = lifetimes.count() + 1 - MOST_VIEWS;
+    if (excess > 0 && !lifetimes.has(view)) {
+      unpin(lifetimes.spent().stream().limit(excess).toList());
+    }
+  }
+
+  private List<Long> all(boolean pointsInTime) {
+    return lifetimes.all().stream()
+        .filter(view -> ViewIds.isPointInTime(view) == pointsInTime)
+        .toList();
+  }
+
   private ViewsClosed close(CloseViews ask) {
-    List<Long> views =
-        ask.views() == null
-            ? lifetimes.all().stream()
-                .filter(view -> (view % 2 != 0) == ask.pointsInTime())
-                .toList()
-            : ask.views();
+    return close(ask.views() == null ? all(ask.pointsInTime()) : ask.views(), ask.pointsInTime());
+  }
+
+  private ViewsClosed close(CloseViewsOf ask) {
+    return close(
+        all(ask.pointsInTime()).stream()
+            .filter(view -> ViewIds.ownerOf(view) == ask.owner())
+            .toList(),
+        ask.pointsInTime());
+  }
+
+  private ViewsClosed close(List<Long> views, boolean pointsInTime) {
     int known = (int) views.stream().filter(lifetimes::has).count();
     end(
         views,
-        ask.pointsInTime()
-            ? "this point in time has been deleted"
-            : "this scroll has been cleared");
+        pointsInTime ? "this point in time has been deleted" : "this scroll has been cleared");
     return new ViewsClosed(known);
   }
 
@@ -178,10 +201,13 @@ final class ViewKeeper {
     if (why != null) {
       throw ViewErrors.ended(why);
     }
-    makeRoomFor(view.id());
     Checkpoint seal = view.seal();
-    boolean latest =
-        lifetimes.use(view.id(), view.turn(), seal == null ? OPENING_MILLIS : view.keepMillis());
+    long keepMillis = seal == null ? OPENING_MILLIS : view.keepMillis();
+    if (keepMillis > 0) {
+      requireShare(view.id());
+    }
+    makeRoomFor(view.id());
+    boolean latest = lifetimes.use(view.id(), view.turn(), keepMillis);
     Ranges ranges = view.start().ranges();
     for (int group : groups()) {
       long end = seal == null ? Span.UNKNOWN : seal.nextOfGroup(group);

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What routers and servers say of views, besides the plans that name them. */
 final class ViewMessages {
+  static final int OWNERS_LEVEL = 18;
+
   private ViewMessages() {}
 
   /** Has a server keep all that is replaced in an index, until it learns the view's span. */
@@ -40,6 +42,10 @@ final class ViewMessages {
   @Since(PinnedView.LEVEL)
   record CloseViews(@Nullable List<Long> views, boolean pointsInTime)
       implements NodeRequest<ViewsClosed> {}
+
+  /** The same for all the views of one kind that have that {@linkplain ViewIds owner}. */
+  @Since(OWNERS_LEVEL)
+  record CloseViewsOf(int owner, boolean pointsInTime) implements NodeRequest<ViewsClosed> {}
 
   @Since(PinnedView.LEVEL)
   record ViewsClosed(int count) {}

@@ -7,6 +7,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.pinned.ViewMessages.CloseViews;
+import io.evenkeel.pinned.ViewMessages.CloseViewsOf;
 import io.evenkeel.pinned.ViewMessages.Holding;
 import io.evenkeel.pinned.ViewMessages.OpenView;
 import io.evenkeel.pinned.ViewMessages.UseView;
@@ -21,7 +22,6 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.runtime.Platform;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,8 +60,12 @@ public record Views(
    * {@linkplain #keep kept} for longer.
    */
   public <T> Opened<T> open(
-      IndexInfo index, boolean pointInTime, Function<PinnedView, T> search, Permit client) {
-    var open = new OpenView(Platform.random().nextLong() << 1 | (pointInTime ? 1 : 0), index.id());
+      IndexInfo index,
+      String user,
+      boolean pointInTime,
+      Function<PinnedView, T> search,
+      Permit client) {
+    var open = new OpenView(ViewIds.draw(user, pointInTime), index.id());
     try {
       Checkpoint start = patiently(() -> start(open, index), client);
       T first = search(() -> search.apply(new PinnedView(open.view(), start, null, 0, 0)), client);
@@ -249,7 +253,18 @@ public record Views(
    * open.
    */
   public int close(@Nullable List<Long> ids, boolean pointsInTime) {
-    return tellAll(new CloseViews(ids, pointsInTime), _ -> true).join().values().stream()
+    return close(new CloseViews(ids, pointsInTime));
+  }
+
+  /** The same for one user's. During an upgrade from level 17 they are left to expire. */
+  public int closeAllOf(String user, boolean pointsInTime) {
+    return maps.current().featureLevel() < ViewMessages.OWNERS_LEVEL
+        ? 0
+        : close(new CloseViewsOf(ViewIds.ownerOf(user), pointsInTime));
+  }
+
+  private int close(NodeRequest<ViewMessages.ViewsClosed> request) {
+    return tellAll(request, _ -> true).join().values().stream()
         .mapToInt(ViewMessages.ViewsClosed::count)
         .max()
         .orElse(0);

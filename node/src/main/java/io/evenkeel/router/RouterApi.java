@@ -47,6 +47,7 @@ import io.evenkeel.rest.snapshot.SnapshotApi;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DetourNetwork;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Threads;
@@ -66,6 +67,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -148,6 +150,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
         new NodeStats.Router(
             name, calls.self(), new Address(calls.self().host(), host.httpPort), searches, writes);
     var recent = new RecentSearches();
+    UnaryOperator<Route> writing = route -> route.after(coordination::requireNoRollback);
     Function<Indexes, List<Route>> ofListings =
         seen -> {
           var reads = new ReadEndpoints(seen, documents, refresher);
@@ -159,11 +162,12 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                   new Discovery(seen).routes(),
                   new Aliases(seen, coordination, documents).routes(),
                   new Analyze(seen).routes(),
-                  new WriteEndpoints(seen, documents, refresher, writes).routes(),
+                  Lists.map(
+                      new WriteEndpoints(seen, documents, refresher, writes).routes(), writing),
                   reads.routes(),
                   new Export(seen, documents, coordination).routes(),
                   new SearchEndpoints(finder, log, recent, reads::lookUp).routes(),
-                  ByQuery.routes(finder, refresher, tasks),
+                  Lists.map(ByQuery.routes(finder, refresher, tasks), writing),
                   new TaskEndpoints(tasks).routes(),
                   new Scrolls(finder).routes(),
                   new PointsInTime(finder).routes(),
@@ -194,7 +198,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                     .routes(),
                 new Balances(balance, indexes).routes(),
                 new NodeStats(self, searcher, vitals, balance).routes(),
-                new Operations(coordination, coordinators, wiring.routers()).routes(),
+                new Operations(coordination, coordinators, wiring.routers(), agreed).routes(),
                 Monitoring.routes(
                     new ClusterMetrics(
                         coordination, vitals, coordinators, balance, snapshots.heldUp())))
@@ -203,6 +207,12 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
             .map(route -> route.within(age -> contact.permit(age).and(departure.permit())))
             .toList();
     return new RouterApi(routes, tasks, searcher, searches);
+  }
+
+  /** Ends the scrolls and points in time of a user that has been removed. Blocks. */
+  public void endViewsOf(String user) {
+    searcher.service().views().closeAllOf(user, false);
+    searcher.service().views().closeAllOf(user, true);
   }
 
   private static List<CompletableFuture<Boolean>> someGroupsAnswers(

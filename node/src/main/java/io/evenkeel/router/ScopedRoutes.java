@@ -32,6 +32,7 @@ final class ScopedRoutes {
           "clear_scroll",
           "create_pit",
           "delete_pit",
+          "delete_all_pits",
           "explain",
           "get",
           "exists",

@@ -1,8 +1,8 @@
 package io.evenkeel.rest.search;
 
-import io.evenkeel.statistics.KeptNotes;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.search.SearchResult;
+import io.evenkeel.statistics.KeptNotes;
 import java.util.function.Supplier;
 
 /**

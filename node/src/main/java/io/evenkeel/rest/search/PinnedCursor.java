@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.Checkpoint;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Rollbacks;
 import io.evenkeel.pinned.Views;
 import io.evenkeel.query.Extras;
 import io.evenkeel.query.SearchRequest;
@@ -13,6 +15,7 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import java.time.Duration;
@@ -33,7 +36,10 @@ record PinnedCursor(
     ScrollIds keeper,
     ObjectNode state,
     @Nullable Duration keepAlive,
+    ViewUser user,
     Permit client) {
+  private static final String ACCEPTED = "accepted";
+
   /** The id of the view that a place is in, if it names one. */
   static OptionalLong viewOf(JsonNode place) {
     return place.has("view") ? OptionalLong.of(place.get("view").asLong()) : OptionalLong.empty();
@@ -45,8 +51,9 @@ record PinnedCursor(
   }
 
   SearchResult first() {
+    noteHistory(map(), state);
     Views.Opened<SearchResult> opened =
-        views().open(matches.index().info(), false, this::search, client);
+        views().open(matches.index().info(), user.name(), false, this::search, client);
     PinnedView view = opened.view();
     write(view, keeper, state);
     state.put("left", opened.first().merged().total());
@@ -59,12 +66,26 @@ record PinnedCursor(
     if (state.path("left").asLong() <= 0) { // The closing page needs no view.
       return matches.page(null, weights, each -> each.withPlan(each.plan().within(Node.NONE)));
     }
-    PinnedView view = read(state, keeper, state.path("turn").asLong(), keepMillis());
+    requireSameHistory(map(), state);
+    PinnedView view = user.using(read(state, keeper, state.path("turn").asLong(), keepMillis()));
     SearchResult page = views().search(() -> search(view), client);
-    if (!pass(page)) {
+    if (!pass(page) && user.controls(view.id())) {
       views().keep(matches.index().id(), view.keptFor(0)); // Its grace is enough for a retry.
     }
     return page;
+  }
+
+  /** Call it before the place's view is opened. */
+  static void noteHistory(ClusterMap map, ObjectNode place) {
+    place.put(ACCEPTED, Rollbacks.acceptedMillis(map));
+  }
+
+  /** A group that has lost writes uses their sequence numbers again, for other writes. */
+  static void requireSameHistory(ClusterMap map, JsonNode place) {
+    if (Rollbacks.acceptedMillis(map) > place.path(ACCEPTED).asLong()) {
+      throw CursorWeights.lost(
+          "an operator has given up on lost writes since this scroll or point in time began");
+    }
   }
 
   /** Puts a sealed view in a place. */
@@ -94,6 +115,10 @@ record PinnedCursor(
   private long keepMillis() {
     long millis = keepAlive == null ? state.path("keep").asLong() : keepAlive.toMillis();
     return Math.clamp(millis, 0, Views.LONGEST_KEEP_ALIVE.toMillis());
+  }
+
+  private ClusterMap map() {
+    return matches.searcher().coordination().map();
   }
 
   private Views views() {

@@ -1,7 +1,5 @@
 package io.evenkeel.rest.search;
 
-import io.evenkeel.runtime.Permit;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,16 +21,19 @@ import io.evenkeel.rest.Shards;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +56,7 @@ public record PointsInTime(Searcher searcher) {
             .params(KEEP_ALIVE, "allow_partial_pit_creation", "preference", "routing")
             .params(IndexExpression.PARAMETERS),
         Route.blocking("delete_pit", Role.READ, this::delete).on("DELETE", PATH).body(64 << 10),
-        Route.blocking("delete_all_pits", Role.READ, _ -> deleteAll())
-            .on("DELETE", PATH + "/_all"));
+        Route.blocking("delete_all_pits", Role.READ, this::deleteAll).on("DELETE", PATH + "/_all"));
   }
 
   /** Such a search names no index, so no other pays for this look. */
@@ -81,9 +81,13 @@ public record PointsInTime(Searcher searcher) {
     }
     OpenIndex index = selected.getFirst();
     int statistics = searcher.service().weights().newest(index.info()).join().version();
-    PinnedView view = views().open(index.info(), true, _ -> true, request.permit()).view();
-    views().keep(index.id(), view.keptFor(keepMillis));
     ObjectNode place = Json.object().put("keep", keepMillis).put(STATISTICS, statistics);
+    PinnedCursor.noteHistory(searcher.coordination().map(), place);
+    PinnedView view =
+        views()
+            .open(index.info(), request.caller().user(), true, _ -> true, request.permit())
+            .view();
+    views().keep(index.id(), view.keptFor(keepMillis));
     PinnedCursor.write(view, scrolls().ids(), place);
     long nowMillis = searcher.clock().millis();
     var id =
@@ -149,7 +153,10 @@ public record PointsInTime(Searcher searcher) {
     long keepMillis =
         Math.clamp(
             place.path("keep").asLong(), asked.toMillis(), Views.LONGEST_KEEP_ALIVE.toMillis());
-    PinnedView view = PinnedCursor.read(place, scrolls().ids(), TURN, keepMillis);
+    PinnedCursor.requireSameHistory(searcher.coordination().map(), place);
+    PinnedView view =
+        new ViewUser(request.caller())
+            .using(PinnedCursor.read(place, scrolls().ids(), TURN, keepMillis));
     Supplier<SearchResult> filled = () -> page(matches, weights, view, false, request.permit());
     boolean byFrom =
         (body.hasNonNull("from") || parameters.containsKey("from"))
@@ -219,21 +226,21 @@ public record PointsInTime(Searcher searcher) {
     if (ids.isEmpty()) {
       throw Invalid.request("no pit ids specified");
     }
-    views()
-        .close(
-            ids.stream()
-                .map(text -> PinnedCursor.viewOf(placeOf(ScrollIds.place(text))).orElseThrow())
-                .toList(),
-            true);
+    var user = new ViewUser(request.caller());
+    var own = new ArrayList<Long>();
     ObjectNode reply = Json.object();
     ArrayNode pits = reply.putArray("pits");
-    ids.forEach(text -> pits.addObject().put("successful", true).put("pit_id", text));
+    for (String text : ids) {
+      long view = PinnedCursor.viewOf(placeOf(ScrollIds.place(text))).orElseThrow();
+      pits.addObject().put("successful", user.controls(view) && own.add(view)).put("pit_id", text);
+    }
+    views().close(own, true);
     return RestResponse.ok(reply);
   }
 
   /** Only clients hold ids, so the reply lists none. */
-  private RestResponse deleteAll() {
-    views().close(null, true);
+  private RestResponse deleteAll(RestRequest request) {
+    new ViewUser(request.caller()).closeAll(views(), true);
     ObjectNode reply = Json.object();
     reply.putArray("pits");
     return RestResponse.ok(reply);

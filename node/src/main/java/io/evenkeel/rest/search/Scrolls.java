@@ -127,7 +127,13 @@ public record Scrolls(Searcher searcher) {
             null);
     var cursor =
         new PinnedCursor(
-            matches, id.statistics(), ids(), Json.object(), keepAlive, request.permit());
+            matches,
+            id.statistics(),
+            ids(),
+            Json.object(),
+            keepAlive,
+            new ViewUser(request.caller()),
+            request.permit());
     SearchResult page = cursor.first();
     return answer(request, id.next(page.merged().total(), cursor.place()), page);
   }
@@ -240,7 +246,14 @@ public record Scrolls(Searcher searcher) {
       throw CursorWeights.lost("this scroll began under a release that pinned no view for it");
     }
     var cursor =
-        new PinnedCursor(matches, id.statistics(), ids(), place, keepAlive, request.permit());
+        new PinnedCursor(
+            matches,
+            id.statistics(),
+            ids(),
+            place,
+            keepAlive,
+            new ViewUser(request.caller()),
+            request.permit());
     SearchResult page = cursor.next();
     OpenIndex index = requireSameOrder(id, matches.check());
     if (index.info().mappingVersion() != id.mappingVersion()
@@ -328,10 +341,16 @@ public record Scrolls(Searcher searcher) {
     if (ids.isEmpty()) {
       throw Invalid.request("no scroll ids specified");
     }
-    List<Long> open = ids.stream().flatMapToLong(Scrolls::viewIn).distinct().boxed().toList();
-    // Views have no owners, so a scoped user frees only those that it names.
-    boolean all = ids.contains("_all") && request.caller().scope() == null;
-    int freed = all || !open.isEmpty() ? views().close(all ? null : open, false) : 0;
+    var user = new ViewUser(request.caller());
+    List<Long> own =
+        ids.stream()
+            .flatMapToLong(Scrolls::viewIn)
+            .filter(user::controls)
+            .distinct()
+            .boxed()
+            .toList();
+    int freed = own.isEmpty() ? 0 : views().close(own, false);
+    freed += ids.contains("_all") ? user.closeAll(views(), false) : 0;
     return RestResponse.ok(Json.object().put("succeeded", true).put("num_freed", freed));
   }
 

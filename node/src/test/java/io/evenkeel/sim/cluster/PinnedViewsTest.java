@@ -1,11 +1,10 @@
 package io.evenkeel.sim.cluster;
 
-import io.evenkeel.http.Caller;
-import java.util.function.Supplier;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Caller;
+import io.evenkeel.http.Role;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
 import io.evenkeel.map.Command;
@@ -21,7 +20,9 @@ import io.evenkeel.store.PinnedVersions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -77,7 +78,8 @@ class PinnedViewsTest {
     play(
         () -> {
           ServerProcess late = run.cluster.servers.getFirst();
-          run.world.filter((_, to, message) -> to.equals(late.address) && !isNamed("UseView", message));
+          run.world.filter(
+              (_, to, message) -> to.equals(late.address) && !isNamed("UseView", message));
           run.pass(5);
           for (int group = 0; group < GROUPS; group++) {
             int count = GROUPS + group + 1;
@@ -102,8 +104,7 @@ class PinnedViewsTest {
   }
 
   private static boolean isNamed(String type, Message message) {
-    return message instanceof Wrapper ask
-        && ask.content().getClass().getSimpleName().equals(type);
+    return message instanceof Wrapper ask && ask.content().getClass().getSimpleName().equals(type);
   }
 
   /** The listings are large, so that a server reads their old versions over several requests. */
@@ -120,14 +121,15 @@ class PinnedViewsTest {
           IntStream.range(0, 25).forEach(id -> run.ok("DELETE", "/ads/_doc/" + id, ""));
           run.pass(5);
 
-          for (int from = 0; from < LISTINGS; from += 10) {
-            JsonNode page =
-                run.ok(
+          for (int from = 5; from < LISTINGS; from += 10) {
+            Answer page =
+                run.send(
                     "POST",
                     "/_search?sort=pay:desc&from=" + from,
                     "{'pit': {'id': %s}}".formatted(pit.get("pit_id")));
-            assertThat(page.findValues("_id").stream().map(JsonNode::asInt))
-                .isEqualTo(ALL.subList(from, from + 10).stream().filter(id -> id >= 25).toList());
+            assertThat(page.status()).isEqualTo(from < 25 ? 409 : 200);
+            assertThat(page.json().findValues("_id").stream().map(JsonNode::asInt))
+                .isEqualTo(from < 25 ? List.of() : ALL.stream().skip(from).limit(10).toList());
           }
         });
   }
@@ -350,10 +352,72 @@ class PinnedViewsTest {
                   });
           assertThat(run.send("GET", "/ads/_search?scroll=1h", "").toString())
               .contains("429", "at most 2000 scrolls");
+          run.ok(reader("other"), "GET /ads/_search?scroll=1h");
+          run.ok(reader("other"), "DELETE /_search/scroll/_all");
           assertThat(next(expired).status()).isEqualTo(429);
 
           assertThat(readOn(first)).isEqualTo(ALL);
           assertThat(run.send("GET", "/ads/_search?scroll=1h", "").status()).isEqualTo(200);
+        });
+  }
+
+  @Test
+  void onlyItsUserOrAnAdminEndsAScrollOrAPointInTime() {
+    play(
+        () -> {
+          Caller owner = reader("owner");
+          Caller other = reader("other");
+          JsonNode first = run.ok(owner, "GET /ads/_search?scroll=1h&sort=pay");
+          JsonNode others = run.ok(other, "GET /ads/_search?scroll=1h");
+          JsonNode pit =
+              run.ok(owner, "POST /ads/_search/point_in_time?keep_alive=1h").get("pit_id");
+          String inPit = "POST /_search {'pit': {'id': %s}}".formatted(pit);
+          edit();
+
+          run.ok(other, "DELETE /_search/scroll " + idOf(first));
+          assertThat(run.ok(other, "DELETE /_search/scroll/_all").path("num_freed").asInt())
+              .isOne();
+          run.ok(other, "DELETE /_search/point_in_time/_all");
+          assertThat(
+                  run.ok(other, "DELETE /_search/point_in_time {'pit_id': %s}".formatted(pit))
+                      .at("/pits/0/successful")
+                      .asBoolean())
+              .isFalse();
+          run.ok(other, "POST /_search/scroll?scroll=1ms " + idOf(first));
+          run.pass(GRACE_SECONDS + 10);
+
+          assertThat(next(others).status()).isEqualTo(404);
+          run.ok(owner, inPit);
+          run.ok(owner, "POST /_search/scroll " + idOf(first));
+          run.ok(owner, "DELETE /_search/point_in_time/_all");
+          assertThat(run.send(0, owner, inPit).get().status()).isEqualTo(404);
+          run.ok(Caller.LOCAL, "DELETE /_search/scroll/_all");
+          assertThat(next(first).status()).isEqualTo(404);
+        });
+  }
+
+  private static Caller reader(String name) {
+    return new Caller(name, Role.READ, null);
+  }
+
+  @Test
+  void aScrollEndsOnceAnOperatorAcceptsDisksFromBeforeItsStart() {
+    play(
+        () -> {
+          List<ServerProcess> servers = run.cluster.servers;
+          List<MemoryDisk> old = servers.stream().map(each -> each.disk.backup()).toList();
+          edit();
+          JsonNode first = begin("1h");
+          run.pass(5);
+          servers.forEach(ServerProcess::kill);
+          IntStream.range(0, old.size()).forEach(i -> servers.get(i).disk = old.get(i));
+          servers.forEach(ServerProcess::start);
+          run.pass(20);
+          run.ok("POST", "/_evenkeel/accept_rollback", "");
+          rest();
+
+          assertThat(next(first).toString()).contains("status=404", "lost writes");
+          assertThat(readOn(begin("1m"))).containsExactlyInAnyOrderElementsOf(ALL);
         });
   }
 

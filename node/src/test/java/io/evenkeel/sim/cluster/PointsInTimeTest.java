@@ -1,10 +1,10 @@
 package io.evenkeel.sim.cluster;
 
-import io.evenkeel.http.SimHttp.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
+import io.evenkeel.http.SimHttp.Answer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

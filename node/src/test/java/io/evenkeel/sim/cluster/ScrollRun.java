@@ -1,6 +1,5 @@
 package io.evenkeel.sim.cluster;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.sim.HashOrder;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scrolls, or points in time that are paged by {@code from}, under edits and faults. One client
