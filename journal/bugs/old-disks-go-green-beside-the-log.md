@@ -9,7 +9,7 @@ Kind: loss
 
 **Cause.** `Branching` began a new branch and told nobody.
 
-**Fix.** It first notes the missing period in the map's registry (`Rollbacks`). Health is then red, and routers refuse writes until `accept-rollback`. It notes nothing if the log has no write in that period, if an operator has given up on writes since, or if the servers have run ever since their own last file, which makes the later files a copy's.
+**Fix.** It first notes the missing period in the map's registry (`Rollbacks`). Health is then red, and routers refuse writes until `accept-rollback`. It notes nothing if the log has no write in that period, if an operator has given up on writes since, or if the servers have run ever since their own last file, which makes the later files a copy's. A copy that its running original has set aside ends its own wait.
 
 **Not chosen.**
 

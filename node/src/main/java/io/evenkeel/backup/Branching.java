@@ -1,6 +1,7 @@
 package io.evenkeel.backup;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
 import io.evenkeel.map.Rollbacks;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
@@ -87,12 +88,11 @@ public final class Branching {
               known.getAsLong() > 0 ? known.getAsLong() : keptMillis(newest),
               ends.ofAll(newest),
               parts.time().millis());
-      if (lacksShippedWrites(next, newest) && !hasRunOn(line, ends)) {
+      if (lacksShippedWrites(next, newest)
+          && !hasRunOn(line, ends)
+          && ownRivals(branches, last).isEmpty()) {
         // This comes first, since nothing tells of the loss once the branch has begun.
-        var _ =
-            parts
-                .coordination()
-                .submit(Rollbacks.missing(next.keptMillis(), next.givenUpMillis()), Permit.ALWAYS);
+        submit(Rollbacks.missing(next.keptMillis(), next.givenUpMillis()));
       }
       return begin(next);
     }
@@ -283,14 +283,21 @@ public final class Branching {
     return witnesses.know(label, label.beganMillis());
   }
 
+  /** This cluster's labels that another running copy has set aside since that one began. */
+  private List<Branch> ownRivals(Branches branches, Branch last) {
+    return branches.all().stream()
+        .skip(branches.all().indexOf(last))
+        .filter(each -> each.cluster() == last.cluster() && branches.rivals().contains(each))
+        .filter(this::isOwn)
+        .toList();
+  }
+
   private void refuseIfSetAside(Branches branches, Branch last, Ends ends) {
     long nowMillis = parts.time().millis();
-    for (Branch rival :
-        branches.all().subList(branches.all().indexOf(last), branches.all().size())) {
-      if (rival.cluster() == last.cluster()
-          && branches.rivals().contains(rival)
-          && nowMillis - Math.max(ends.of(last), rival.beganMillis()) < SILENCE.toMillis()
-          && isOwn(rival)) {
+    for (Branch rival : ownRivals(branches, last)) {
+      if (nowMillis - Math.max(ends.of(last), rival.beganMillis()) < SILENCE.toMillis()) {
+        // The writes that it lacks were never its own.
+        Rollbacks.endOfWait(parts.coordination().map()).ifPresent(this::submit);
         throw new ApiException(
             409,
             CONFLICT,
@@ -298,6 +305,11 @@ public final class Branching {
                 .formatted(Instant.ofEpochMilli(rival.beganMillis()), SILENCE.toMinutes()));
       }
     }
+  }
+
+  /** It is rejected if another router came first. */
+  private void submit(Command note) {
+    var _ = parts.coordination().submit(note, Permit.ALWAYS);
   }
 
   /** The time of the newest file under a label. */

@@ -1,8 +1,7 @@
 package io.evenkeel.map;
 
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +43,9 @@ public final class Rollbacks {
         Long.toString(Math.max(nowMillis, acceptedMillis(map) + 1)));
   }
 
-  /** The same, and then ends any wait. They are to be applied in order. */
-  public static List<Command> accept(ClusterMap map, long nowMillis) {
-    var commands = new ArrayList<>(List.of(giveUp(map, nowMillis)));
-    String missing = map.registry().get(MISSING);
-    if (missing != null) {
-      commands.add(new Command.SetEntry(MISSING, missing, null));
-    }
-    return commands;
+  /** Lets the cluster go on, if it waits. */
+  public static Optional<Command> endOfWait(ClusterMap map) {
+    return Optional.ofNullable(map.registry().get(MISSING))
+        .map(missing -> new Command.SetEntry(MISSING, missing, null));
   }
 }

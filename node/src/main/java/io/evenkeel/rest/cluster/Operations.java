@@ -176,10 +176,9 @@ public final class Operations {
     if (ends.isEmpty() && Rollbacks.problem(map) == null) {
       throw ApiException.badRequest("no coordinator that answered has noticed a rollback");
     }
-    // These come first, so that no scroll goes on in a group that has gone back.
-    for (Command note : Rollbacks.accept(map, time.millis())) {
-      var _ = coordination.submit(note, request.permit());
-    }
+    // This comes first, so that no scroll goes on in a group that has gone back.
+    var _ = coordination.submit(Rollbacks.giveUp(map, time.millis()), request.permit());
+    Rollbacks.endOfWait(map).ifPresent(end -> coordination.apply(end, request.permit()));
     if (!ends.isEmpty()) {
       coordination.apply(new Command.AcceptRollback(ends), request.permit());
     }
