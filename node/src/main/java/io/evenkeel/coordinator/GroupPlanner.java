@@ -43,6 +43,10 @@ final class GroupPlanner {
     }
   }
 
+  void noteProgress(int server, long progress, long nowNanos) {
+    laggards.noteProgress(server, progress, nowNanos);
+  }
+
   /** A server whose disk or index has stopped is planned for as if it were down. */
   void noteStuck(int server, boolean isStuck) {
     if (stuck.get(server) != isStuck) {

@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 
 /**
- * The servers that answer but never get in sync. One with a failing disk starts again and again, so
- * it is never down for a whole grace period, and yet it must be replaced. One that reports a full
- * disk is left to {@link DiskLevels}, which knows when that ends.
+ * The servers that answer but never get in sync, nor any closer to that. One with a failing disk
+ * starts again and again, so it is never down for a whole grace period, and yet it must be
+ * replaced. One that reports a full disk is left to {@link DiskLevels}, which knows when that ends.
  */
 final class Laggards {
   private static final int GRACES_OF_PATIENCE = 5;
@@ -20,6 +20,7 @@ final class Laggards {
   private final long graceNanos;
   private final int groupSize;
   private final Map<Integer, Long> shutOutSinceNanos = new HashMap<>();
+  private final Map<Integer, Long> furthest = new HashMap<>();
   private final Map<Integer, Long> setAsideNanos = new HashMap<>();
 
   Laggards(Duration grace, int groupSize) {
@@ -41,10 +42,22 @@ final class Laggards {
     for (int server = 0; server < census.map().servers().size(); server++) {
       if (!census.isShutOut(server) || full.test(server) || absent.test(server)) {
         shutOutSinceNanos.remove(server);
+        furthest.remove(server);
       } else if (nowNanos - shutOutSinceNanos.computeIfAbsent(server, _ -> nowNanos)
           >= GRACES_OF_PATIENCE * graceNanos) {
         setAsideNanos.put(server, nowNanos);
       }
+    }
+  }
+
+  /**
+   * A server is waited for afresh whenever it gets further than it has yet. One that starts again
+   * and again does not.
+   */
+  void noteProgress(int server, long progress, long nowNanos) {
+    if (shutOutSinceNanos.containsKey(server) && progress > furthest.getOrDefault(server, 0L)) {
+      furthest.put(server, progress);
+      shutOutSinceNanos.put(server, nowNanos);
     }
   }
 

@@ -79,6 +79,7 @@ final class Indexer implements AutoCloseable {
   private volatile Analysis.@Nullable Unreadable unreadable;
 
   private @Nullable StoreFollower follower;
+  private final AtomicLong buildingSteps = new AtomicLong();
 
   /** Set while the index is closed for want of memory. */
   private @Nullable Reopening reopening;
@@ -173,6 +174,10 @@ final class Indexer implements AutoCloseable {
   /** Whether it has failed, and not had every group ready since. */
   boolean isBroken() {
     return broken;
+  }
+
+  long buildingSteps() {
+    return buildingSteps.get();
   }
 
   /** Whether it has failed several times, and not yet worked for long. */
@@ -275,6 +280,9 @@ final class Indexer implements AutoCloseable {
     ClusterMap map = parts.maps().current();
 
     List<Integer> waiting = current.unready();
+    if (waiting.isEmpty()) {
+      buildingSteps.set(0);
+    }
     if (waiting.isEmpty() && !current.hasUnaudited()) {
       return Long.MAX_VALUE;
     }
@@ -299,6 +307,9 @@ final class Indexer implements AutoCloseable {
             ? current.audit(map, clock, deadline)
             : current.reconcile(map, memory != Level.EXHAUSTED, clock, deadline);
     rests.worked(Platform.threadCpuNanos() - cpuBefore, clock.nowNanos());
+    if (worked && !waiting.isEmpty()) {
+      buildingSteps.incrementAndGet();
+    }
     return worked ? 0 : Long.MAX_VALUE;
   }
 

@@ -151,6 +151,11 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
     return indexer.isBroken();
   }
 
+  @Override
+  public long buildingSteps() {
+    return indexer.buildingSteps();
+  }
+
   boolean isFailing() {
     return indexer.isFailing();
   }

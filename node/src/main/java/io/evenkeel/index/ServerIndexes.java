@@ -374,6 +374,11 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   }
 
   @Override
+  public long buildingSteps() {
+    return searched.values().stream().mapToLong(each -> each.index.buildingSteps()).sum();
+  }
+
+  @Override
   public void onProgress(Runnable task) {
     progressTasks.add(task);
   }

@@ -1,5 +1,7 @@
 package io.evenkeel.map;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.wire.Since;
@@ -13,6 +15,8 @@ public record Probe() implements Bypass.Passable<Probe.Reply> {
    * The run that answered, its version of the map, its groups' commits, its disk's level, and
    * whether its disk or index has stopped.
    *
+   * @param progress rises while the server takes copies or builds its search index, and falls when
+   *     it starts them again
    * @param history the end of its map's, or null if that has none
    */
   public record Reply(
@@ -21,9 +25,13 @@ public record Probe() implements Bypass.Passable<Probe.Reply> {
       List<LogPosition> commits,
       Level disk,
       @Since(16) Boolean stuck,
-      CatalogHistory.@Since(CatalogHistory.LEVEL) @Nullable Point history) {
+      CatalogHistory.@Since(CatalogHistory.LEVEL) @Nullable Point history,
+      @Since(Reply.PROGRESS_LEVEL) Long progress) {
+    static final int PROGRESS_LEVEL = 18;
+
     public Reply {
       stuck = Boolean.TRUE.equals(stuck);
+      progress = requireNonNullElse(progress, 0L);
     }
   }
 

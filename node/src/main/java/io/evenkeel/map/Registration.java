@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +55,7 @@ public final class Registration {
    * @param holdsGroups whether the disk has groups. If so the cluster has been laid out, and this
    *     server stays out of a map that has not: a second layout would disown its listings
    * @param commits how far each group has committed in which this run is in sync
+   * @param progress see {@link Probe.Reply}
    * @return completes on the loop, once the follower's map names this run
    */
   public static CompletableFuture<Replica> start(
@@ -65,7 +67,8 @@ public final class Registration {
       Calls calls,
       Supplier<List<LogPosition>> commits,
       Supplier<Level> disk,
-      BooleanSupplier stuck) {
+      BooleanSupplier stuck,
+      LongSupplier progress) {
     calls.serve(
         Probe.class,
         loop,
@@ -77,7 +80,8 @@ public final class Registration {
                     commits.get(),
                     disk.get(),
                     stuck.getAsBoolean(),
-                    CatalogHistory.endOf(maps.known()))));
+                    CatalogHistory.endOf(maps.known()),
+                    progress.getAsLong())));
     calls.serve(Probe.Compare.class, loop, ask -> compare(ask, self.name(), maps));
     calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.known()));
     calls.serve(Probe.Reach.class, loop, ask -> reaches(ask.server(), maps.current(), calls));

@@ -47,6 +47,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,6 +76,7 @@ public final class ServerNode implements AutoCloseable {
 
   private volatile Supplier<List<LogPosition>> commits = List::of;
   private volatile BooleanSupplier stuck = () -> false;
+  private volatile LongSupplier progress = () -> 0;
   private volatile BooleanSupplier cold = () -> false;
   private volatile IntPredicate leased = _ -> false;
   private volatile @Nullable Replica serving;
@@ -132,7 +134,8 @@ public final class ServerNode implements AutoCloseable {
             server.calls,
             () -> server.commits.get(),
             server.store::spaceToGrow,
-            () -> server.stuck.getAsBoolean())
+            () -> server.stuck.getAsBoolean(),
+            () -> server.progress.getAsLong())
         .thenAcceptAsync(
             server::compareAndJoin, task -> Thread.ofPlatform().name("join").daemon().start(task))
         .exceptionally(ServerNode::fatal);
@@ -284,6 +287,7 @@ public final class ServerNode implements AutoCloseable {
     replication.failure().thenAccept(failure::complete);
     commits = replication::commits;
     stuck = replication::isStuck;
+    progress = replication::catchUpProgress;
     leased = replication::holdsLease;
     ExitWatcher.start()
         .ifPresent(

@@ -82,6 +82,11 @@ public interface IndexProgress {
     return DiskSpace.Level.AMPLE;
   }
 
+  /** Rises while groups are being reconciled, and is 0 once none is. */
+  default long buildingSteps() {
+    return 0;
+  }
+
   /** Runs the task, on any thread, whenever a position advances or the index keeps up again. */
   void onProgress(Runnable task);
 }

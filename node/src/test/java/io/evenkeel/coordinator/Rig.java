@@ -91,7 +91,8 @@ public final class Rig {
             server.node().calls(),
             List::of,
             () -> Level.AMPLE,
-            () -> false);
+            () -> false,
+            () -> 0);
     return server;
   }
 

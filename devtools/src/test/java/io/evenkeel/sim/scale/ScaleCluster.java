@@ -230,7 +230,8 @@ final class ScaleCluster {
             own.calls,
             List::of,
             () -> Level.AMPLE,
-            () -> false);
+            () -> false,
+            () -> 0);
     return () -> registered.thenAcceptAsync(run -> open(own, run, maps, remote), own.loop);
   }
 

@@ -48,6 +48,11 @@ public final class CopyReceiver {
     return active;
   }
 
+  /** Those of the last copy that began. */
+  public int piecesWritten() {
+    return written;
+  }
+
   public void receive(CopyPiece piece) {
     host.loop.requireInLoop();
     boolean sameSender = piece.from().equals(sender);

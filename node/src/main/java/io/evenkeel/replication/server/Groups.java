@@ -81,6 +81,10 @@ final class Groups {
     return Collections.unmodifiableMap(members);
   }
 
+  long copiedPieces() {
+    return roles.values().stream().mapToLong(Roles::copiedPieces).sum();
+  }
+
   /** Null unless this server leads the group. Any thread may ask. */
   @Nullable Leader leader(int group) {
     Roles held = roles.get(group);

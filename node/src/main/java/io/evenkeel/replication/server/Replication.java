@@ -161,6 +161,13 @@ public final class Replication implements ShareGuard, Mover {
     return host.neighbours.isStuck();
   }
 
+  /**
+   * The pieces of the copies that it is taking, and the steps of the indexes that it is building.
+   */
+  public long catchUpProgress() {
+    return groups.copiedPieces() + host.index.buildingSteps();
+  }
+
   /** The servers that are pledged to a group here. Any thread may call it. */
   public List<Integer> joiners() {
     return members.values().stream()

@@ -89,6 +89,10 @@ final class Roles {
     copy = new CopyReceiver(member, this::copied);
   }
 
+  long copiedPieces() {
+    return copy.piecesWritten();
+  }
+
   private void copied() {
     follower = new Follower(member, trail);
     if (member.shouldLead() || mustSplit()) {

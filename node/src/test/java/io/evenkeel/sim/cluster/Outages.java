@@ -25,9 +25,13 @@ final class Outages {
   }
 
   Outages(long seed, SimCluster.Shape shape) {
+    this(seed, shape, Tuning.DEFAULT);
+  }
+
+  Outages(long seed, SimCluster.Shape shape, Tuning tuning) {
     world = new SimWorld(seed);
     world.encodeMessages(false);
-    cluster = new SimCluster(world, shape, Tuning.DEFAULT);
+    cluster = new SimCluster(world, shape, tuning);
     clients = new Clients(cluster, tally);
   }
 

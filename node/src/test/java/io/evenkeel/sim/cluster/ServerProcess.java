@@ -65,7 +65,8 @@ final class ServerProcess {
                 node.calls(),
                 this::commits,
                 () -> disk.spaceToGrow(),
-                () -> run != null && run.replication().isStuck())
+                () -> run != null && run.replication().isStuck(),
+                () -> run == null ? 0 : run.replication().catchUpProgress())
             .thenAccept(
                 replica ->
                     booted.execute(
