@@ -41,6 +41,7 @@ With the merge, a facet on 3.2M keywords in 160 segments took 0.6 s of CPU in `L
 
 The limit of 20 ms counts only after 200,000 steps, so that cold code after a start sends no search to the other lane.
 
-## What is left
+## What lasts between searches
 
-A server's other uses that grow with its listings are outside this account: the sights of bases, and the letters of terms for fuzzy words.
+Two caches grow with a server's listings: the sights of bases, which were 100 MB at 20M, and the letters of terms for fuzzy words. The collector may now take both back, as it may joint columns.
+A base also used to forget all its sights at the 65th, and each took a look at every slot to make again. It now keeps the 64 that are used most.

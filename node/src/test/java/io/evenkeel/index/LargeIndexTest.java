@@ -1,9 +1,13 @@
 package io.evenkeel.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.segment.Batch;
 import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.TermLetters;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.NoStatistics;
@@ -18,11 +22,13 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.testing.SmallHeap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -120,6 +126,11 @@ class LargeIndexTest {
   }
 
   @Test
+  void whatFuzzyWordsNoteOfEachBaseGivesWay() throws IOException {
+    SmallHeap.assertRuns(48, ManyLetters.class);
+  }
+
+  @Test
   void noKindOfAggregationOrSortIsLeftOut() {
     List<Plan> plans = bodies().stream().map(LargeIndexTest::plan).toList();
 
@@ -193,6 +204,29 @@ class LargeIndexTest {
 
       assertThat(searchAtOnce(SmallIndex.ofTitles("a b a"), Collections.nCopies(40, plan), 10))
           .allMatch(answer -> answer.total() == 1);
+    }
+  }
+
+  static final class ManyLetters {
+    private ManyLetters() {}
+
+    public static void main(String[] args) {
+      String title = IntStream.range(0, 20_000).mapToObj(n -> "w" + n).collect(joining(" "));
+      TermField field = SmallIndex.ofTitles(title).getFirst().segment().terms("title");
+      var ofBases = Stream.generate(() -> new TermLetters(false)).limit(400).toList();
+      var found = new AtomicInteger();
+      int[] word = "w777".codePoints().toArray();
+
+      for (TermLetters letters : ofBases) {
+        letters.find(
+            field,
+            word,
+            0,
+            (term, length) -> Arrays.equals(term, 0, length, word, 0, word.length),
+            _ -> found.incrementAndGet(),
+            new int[Batch.CAPACITY]);
+      }
+      assertThat(found).hasValue(ofBases.size());
     }
   }
 

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.index.segment.Sight;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -50,6 +53,26 @@ class SightTest {
 
       assertThat(ownersBySeqNo(ShownSegment.of(segments, selection))).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void aSightInConstantUseOutlastsAnyNumberOfOthers() {
+    Schema schema = Schema.parse(Schema.define("{}".getBytes(UTF_8)));
+    List<Listing> all = new ArrayList<>();
+    for (int n = 0; n < 200; n++) {
+      all.add(new Listing(1, n, "" + n, "{}".getBytes(UTF_8), 1, false, n, 1, 1, Owner.of(n)));
+    }
+    Segment base = SmallIndex.folded(SmallIndex.deltas(schema, all)).getFirst().segment();
+    Sight usual = base.sight(shareOf(0));
+
+    for (int other = 1; other < all.size(); other++) {
+      assertThat(base.sight(shareOf(other))).isNotSameAs(usual);
+      assertThat(base.sight(shareOf(0))).isSameAs(usual);
+    }
+  }
+
+  private static Selection shareOf(int server) {
+    return new Selection(Ranges.equal(1), Map.of(0, new Selection.Owners(0, 0, Set.of(server))));
   }
 
   private static Map<Long, Integer> ownersBySeqNo(List<ShownSegment> segments) {

@@ -1,5 +1,7 @@
 package io.evenkeel.index.base;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.Cohorts;
 import io.evenkeel.index.segment.Memory;
@@ -19,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -47,7 +48,10 @@ public sealed class Base extends Segment permits PagedOutBase {
   private final Map<String, List<Children>> children = new HashMap<>();
   private final Map<Integer, Long> newestGenerations = new HashMap<>();
   private final Set<Integer> owners = new HashSet<>();
-  private final Map<Object, Sight> sights = new ConcurrentHashMap<>();
+
+  /** Each takes a bit for every slot, so the collector may take them back. */
+  private final Cache<Object, Sight> sights =
+      Caffeine.newBuilder().maximumSize(SIGHTS_KEPT).softValues().executor(Runnable::run).build();
 
   /** Those of the file, which the segments of its nested objects share. */
   private final AtomicInteger holders;
@@ -242,14 +246,11 @@ public sealed class Base extends Segment permits PagedOutBase {
   /** A server is asked for the same few sets of shares over and over. */
   @Override
   public Sight sight(Selection selection) {
-    if (sights.size() >= SIGHTS_KEPT) {
-      sights.clear();
-    }
     return Sight.of(
         this,
         selection,
         (byCohort, looking) ->
-            sights.computeIfAbsent(
+            sights.get(
                 byCohort != null ? byCohort : selection.limitedTo(newestGenerations, owners),
                 _ -> looking.get()));
   }

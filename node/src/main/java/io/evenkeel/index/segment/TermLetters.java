@@ -1,5 +1,7 @@
 package io.evenkeel.index.segment;
 
+import java.lang.ref.SoftReference;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
@@ -8,8 +10,8 @@ import org.apache.lucene.util.IntsRefBuilder;
 
 /**
  * Eight bytes for each term of a field, which rule most terms out of a fuzzy search unread. They
- * are worked out after the field's first such search, and all views of a delta share them.
- * Thread-safe.
+ * are worked out after the field's first such search, and all views of a delta share them. The
+ * collector may take them back. Thread-safe.
  */
 public final class TermLetters {
   /** A larger vocabulary would take too much of the heap. */
@@ -38,21 +40,27 @@ public final class TermLetters {
   @SuppressWarnings("ArrayRecordComponent")
   private record Table(int[] letters, int[] heads, int known) {}
 
+  private static final Table EMPTY = new Table(new int[0], new int[0], 0);
+
   private final boolean byRank;
 
   private final SideWork building = new SideWork();
 
   // Written under this lock. An entry never changes once it is known.
-  private volatile Table table = new Table(new int[0], new int[0], 0);
+  private volatile SoftReference<Table> table = new SoftReference<>(EMPTY);
 
   /** Terms go by number, or in byte order if the field never grows, which is quicker to read. */
   public TermLetters(boolean byRank) {
     this.byRank = byRank;
   }
 
+  private Table table() {
+    return Objects.requireNonNullElse(table.get(), EMPTY);
+  }
+
   /** Whether {@link #find} is quick for a field of a segment. If not, it soon will be. */
   public boolean prepare(TermField field, Segment segment) {
-    if (field.size() - table.known <= FEW_TERMS) {
+    if (field.size() - table().known <= FEW_TERMS) {
       return true;
     }
     building.start(segment, () -> extend(field));
@@ -65,10 +73,10 @@ public final class TermLetters {
    */
   public void find(
       TermField field, int[] sought, int edits, Visitor visitor, IntConsumer numbers, int[] near) {
-    if (table.known < field.size()) {
-      extend(field);
+    Table all = table();
+    if (all.known < field.size()) {
+      all = extend(field);
     }
-    Table all = table;
     int[] strangers = strangers(sought, edits);
     int own = LetterVectors.letters(sought, sought.length);
 
@@ -130,17 +138,20 @@ public final class TermLetters {
     return head;
   }
 
-  private synchronized void extend(TermField field) {
-    int[] letters = ArrayUtil.grow(table.letters, field.size());
-    int[] heads = ArrayUtil.grow(table.heads, field.size());
+  private synchronized Table extend(TermField field) {
+    Table before = table();
+    int[] letters = ArrayUtil.grow(before.letters, field.size());
+    int[] heads = ArrayUtil.grow(before.heads, field.size());
     var bytes = new BytesRefBuilder();
     var codePoints = new IntsRefBuilder();
-    int known = table.known;
+    int known = before.known;
     for (; known < field.size(); known++) {
       codePoints.copyUTF8Bytes(term(field, known, bytes));
       letters[known] = LetterVectors.letters(codePoints.ints(), codePoints.length());
       heads[known] = head(codePoints.ints(), codePoints.length());
     }
-    table = new Table(letters, heads, known);
+    var after = new Table(letters, heads, known);
+    table = new SoftReference<>(after);
+    return after;
   }
 }

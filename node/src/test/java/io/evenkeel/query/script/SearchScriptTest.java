@@ -14,6 +14,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
+import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,14 @@ class SearchScriptTest {
     Plan plan =
         plan("{'sort':{'_script':{'type':'number','script':%s}}}".formatted(script(source)));
     return SmallIndex.search(segments, plan).hits().getFirst().sort().getFirst().asDouble();
+  }
+
+  @Test
+  @KnownBug(value = "scripts-see-each-boolean-once", failsAt = "a listing's booleans")
+  void aRepeatedBooleanCountsEachTime() {
+    assertThat(valueOf("doc['b'].size()", deltas("{'b':[true,true,false]}")))
+        .as("a listing's booleans")
+        .isEqualTo(3);
   }
 
   /** Each result is that of OpenSearch 3.5. */
