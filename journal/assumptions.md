@@ -15,7 +15,7 @@ A model that wrote neither the arguments nor the code tried to refute them, by r
 
 In these the two runs do differ, so a fix exists. Neither is made, and each would fail in turn once its witness was put back too.
 
-- **The coordinators keep their disks, but had not yet heard of the write.** They learn within seconds. Telling them before each acknowledgement would close that gap. But it would add their round trip and fsync to every write, and stop writes while they are down.
+- **The coordinators keep their disks, but had not yet heard of the write.** They learn within seconds. Telling them before each acknowledgement would close that gap. But it would add their round trip and fsync to every write, and stop writes while they are down. It is [an open bug](bugs/old-disks-before-the-coordinators-hear.md).
 - **A repository's log has the write.** This is no longer assumed: see [the fix](bugs/old-disks-go-green-beside-the-log.md). Asking the repository before each start was rejected, since a cluster could then not start while its repository is out.
 
 ## The changed tests

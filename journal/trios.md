@@ -82,5 +82,5 @@ With the ten minutes cut to 4 s and the check of disks left out, 30 simulated se
 
 - Choosing each group's members by fit alone gave 4.5 to 5.2 passes unless three divided the servers. The first layout now draws whole trios, and evens them out.
 - That made a layout of 2,000 servers take longer than a coordinator's lead, so it never ended. The fit is now worked out only where it can decide.
-- After splits, two servers could share so many groups that one had five neighbours. They are now parted.
+- After splits, two servers could share so many groups that one had five neighbours. They are now parted, once seats are even. [Sooner was too soon](bugs/growth-widens-trios.md).
 - A server judges by its neighbours whether everything is slow. [Six were too few](bugs/six-neighbours-see-too-little.md).

@@ -104,8 +104,10 @@ final class MemberPlan {
     int start = random.nextInt(map.groups().size());
     if (chooser.trios().areWanted()) {
       joinNeighbours(fairShares);
+      boolean even =
+          map.servers().stream().noneMatch(server -> hasTooMany(server.id(), fewest, fairShares));
       for (int i = 0; i < map.groups().size() && searchesLeft > IMPROVEMENT_SEARCHES / 2; i++) {
-        giveUpLooseSeat(map.group((start + i) % map.groups().size()), fairShares, fewest);
+        giveUpLooseSeat(map.group((start + i) % map.groups().size()), fairShares, fewest, even);
       }
     }
     for (int i = 0; i < map.groups().size() && searchesLeft > 0; i++) {
@@ -271,9 +273,11 @@ final class MemberPlan {
 
   /**
    * Seats that keep no trio together are given up first. So are those of two servers that share so
-   * many groups, as after a split, that one has too few neighbours.
+   * many groups, as after a split, that one has too few neighbours. That waits until seats are
+   * even, since a newcomer has few neighbours only for lack of groups.
    */
-  private void giveUpLooseSeat(Group group, Map<String, Double> fairShares, int fewest) {
+  private void giveUpLooseSeat(
+      Group group, Map<String, Double> fairShares, int fewest, boolean even) {
     Trios trios = chooser.trios();
     for (int member : group.members()) {
       List<Integer> staying = without(group, member);
@@ -281,7 +285,10 @@ final class MemberPlan {
       int load = chooser.groupsOf(member);
       if (loss <= 0 && hasTooMany(member, fewest, fairShares)) {
         evenOut(group, member);
-      } else if (loss < 0 && load > fewest && group.members().stream().anyMatch(trios::isNarrow)) {
+      } else if (even
+          && loss < 0
+          && load > fewest
+          && group.members().stream().anyMatch(trios::isNarrow)) {
         attempt(
             group,
             member,

@@ -311,7 +311,7 @@ class GroupPlannerTest {
   @WithTrios
   class InTrios {
     @ParameterizedTest
-    @CsvSource({"150,3,6.5", "150,36,9", "150,150,12", "3,147,12"})
+    @CsvSource({"150,3,6.5", "150,36,9", "150,150,11", "3,147,11"})
     void aClusterThatGrowsKeepsFewNeighboursForEachServer(int first, int added, double most) {
       start(first);
       apply(

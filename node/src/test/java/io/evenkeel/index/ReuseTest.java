@@ -50,7 +50,7 @@ class ReuseTest {
       }
     }
 
-    assertThat(reuse.uses()).isGreaterThan(1_000);
+    assertThat(reuse.uses()).isGreaterThan(1_500);
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -68,10 +68,7 @@ class BalanceLimitsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "redefinition-refuses-writes-and-ends-uneven",
-      failsAt = "a write's wait",
-      sometimes = true)
+  @KnownBug(value = "redefinition-refuses-writes-and-ends-uneven", failsAt = "a write's wait")
   void longListingsAreWrittenWithinASecondWhileTheirWordsBecomeSearchable() {
     var random = new Random(1);
     IntFunction<String> listing =

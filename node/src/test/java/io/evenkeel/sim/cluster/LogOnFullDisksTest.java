@@ -30,7 +30,9 @@ class LogOnFullDisksTest {
     BackupScript.play(
         run -> {
           var answer = run.restore(momentOfAnOutage(run));
+          assertThat(answer.status()).as("%s", answer).isIn(200, 400);
           assertThat(answer.status()).as("the restore: %s", answer).isEqualTo(200);
+          assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt()).isEqualTo(2);
         });
   }
 

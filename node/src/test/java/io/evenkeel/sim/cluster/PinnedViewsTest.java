@@ -234,10 +234,14 @@ class PinnedViewsTest {
   void eachPageRenewsAScrollAndAnIdleOneExpiresWithAllThatItKept() {
     play(
         () -> {
+          long usedNanos = run.world.nowNanos();
           JsonNode page = begin("1m");
-          edit();
+          edit(); // It takes many seconds, which count as idle.
           for (int pages = 0; pages < 2; pages++) {
-            run.pass(30 + GRACE_SECONDS);
+            run.world.runFor(
+                Duration.ofSeconds(50 + GRACE_SECONDS)
+                    .minusNanos(run.world.nowNanos() - usedNanos));
+            usedNanos = run.world.nowNanos();
             page = next(page).json();
             assertThat(page.at("/hits/hits")).hasSize(10);
           }

@@ -8,6 +8,7 @@ import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +118,22 @@ class RollbackTest {
     run.restartOn(backup);
 
     assertThat(rolledBack()).hasSize(GROUPS);
+  }
+
+  @Test
+  @KnownBug(
+      value = "old-disks-before-the-coordinators-hear",
+      failsAt = "the groups that miss writes")
+  void writesAreMissedThoughTheirRoutersHaveRestartedToo() {
+    write();
+    List<MemoryDisk> backup = run.backUp();
+    assertThat(run.writeStallMillis()).isLessThan(15_000);
+    cluster.servers.forEach(ServerProcess::cutPower);
+    cluster.routers.forEach(RouterProcess::kill);
+    cluster.routers.forEach(RouterProcess::startIfDown);
+    run.restartOn(backup);
+
+    assertThat(rolledBack()).as("the groups that miss writes").hasSize(GROUPS);
   }
 
   private void evictAFollower(Group group) {
