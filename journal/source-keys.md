@@ -22,3 +22,6 @@ A script sees the stored keys, since it names them itself.
 Placement words are the same under both readings, since gathering moves no text to another field.
 
 **Plain sources** pay one more pass over each object's keys, which replaces the search for a dot that each key had.
+Checking a listing of 12 short values took 5.7 and 3.9 µs of CPU before, and 4.5 and 4.3 after, in alternating runs on a busy machine: too noisy to show a change. It allocated 10,745 to 10,969 bytes before, and 11,017 after.
+
+**Tried on processes.** 0.3.0 stored flat ranges, completions and nested objects, and was upgraded machine by machine, with writes, updates and scripts through an old and a new router at each step. None was refused or missed, and afterwards all 60 had one range and one nested object.
