@@ -190,8 +190,7 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
 
     var successors = new Successors(parts, archive, snapshot(archive));
     for (int i = 0; i < sources.size(); i++) {
-      // If all were deleted, `latest` names no moment.
-      if (millis != Long.MAX_VALUE && replays.all().get(i).deletedMillis() != Long.MAX_VALUE) {
+      if (replays.all().get(i).deletedMillis() != Long.MAX_VALUE) {
         refuseIfReplaced(sources.get(i), millis, heirs, successors);
       }
     }
@@ -342,7 +341,7 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
     IndexId other = successors.of(source.index().id(), branch, millis).orElse(null);
     if (other != null && !heirs.include(other)) {
       throw ApiException.badRequest(
-          "the snapshot's [%s] was deleted, and another index had its name from %s. Choose a moment before that, or a snapshot of the new index. Restored alone to [latest], the old one is as it was when deleted"
+          "the snapshot's [%s] was deleted, and another index had its name from %s. For the old one as it was when deleted, choose the moment just before that. For the new one, choose a snapshot of it"
               .formatted(other.name(), Instant.ofEpochMilli(other.createdMillis())));
     }
   }

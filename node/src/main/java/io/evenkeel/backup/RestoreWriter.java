@@ -9,6 +9,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.snapshot.Item;
 import io.evenkeel.snapshot.LayerReader;
 import io.evenkeel.snapshot.SideBySide;
@@ -98,7 +99,7 @@ record RestoreWriter(
     }
   }
 
-  private static WriteOp op(IndexInfo index, Schema schema, Item item) {
+  private WriteOp op(IndexInfo index, Schema schema, Item item) {
     int mappingVersion = index.mappingVersion();
     Condition condition =
         item.external()
@@ -108,7 +109,7 @@ record RestoreWriter(
     if (source == null) {
       return WriteOp.delete(index.id(), mappingVersion, item.id(), condition);
     }
-    Schema.Checked checked = check(schema, source);
+    Schema.Checked checked = check(schema, item.id(), source);
     return new WriteOp(
         WriteOp.Kind.INDEX,
         index.id(),
@@ -123,12 +124,21 @@ record RestoreWriter(
   }
 
   /** A listing from before its mapping was tightened is kept, with what does not fit unindexed. */
-  private static Schema.Checked check(Schema schema, byte[] source) {
+  private Schema.Checked check(Schema schema, String id, byte[] source) {
     try {
       Schema.Checked checked = schema.check(source);
-      return checked.newFields() == null ? checked : schema.sources().checkLeniently(source);
+      return checked.newFields() == null ? checked : checkLeniently(schema, id, source);
     } catch (ApiException unfit) {
-      return schema.sources().checkLeniently(source);
+      return checkLeniently(schema, id, source);
+    }
+  }
+
+  private Schema.Checked checkLeniently(Schema schema, String id, byte[] source) {
+    try {
+      return schema.sources().checkLeniently(source, coordination.map().featureLevel());
+    } catch (Budget.Exceeded e) {
+      throw ApiException.unanswered(
+          "listing [%s] waits until every node is upgraded, as %s".formatted(id, e.reason()));
     }
   }
 }

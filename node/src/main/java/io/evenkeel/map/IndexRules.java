@@ -110,7 +110,8 @@ final class IndexRules {
         next.size() <= MAX_INDEXES,
         INVALID,
         "a cluster may hold at most " + MAX_INDEXES + " indexes");
-    String problem = DefinitionLimits.problem(next.stream().map(IndexInfo::definition));
+    String problem =
+        DefinitionLimits.problem(next.stream().map(IndexInfo::definition), draft.featureLevel());
     if (problem != null) {
       throw new Rejection(INVALID, problem);
     }

@@ -81,6 +81,19 @@ public final class Editions {
     return with(schema, definition, new Redefinition(mappingVersion, nowMillis, null));
   }
 
+  /** For each edition, the settings, mappings and aliases as the body of one request. */
+  public static List<String> stated(Schema schema) {
+    return Stream.concat(Stream.of(schema), Stream.ofNullable(schema.next()))
+        .map(
+            edition -> {
+              ObjectNode body = StrictJson.newObject();
+              body.setAll((ObjectNode) schema.tree());
+              body.setAll((ObjectNode) edition.tree());
+              return body.retain("settings", "mappings", "aliases").toString();
+            })
+        .toList();
+  }
+
   private static void remember(ObjectNode definition) {
     if (definition.has("redefinition")) {
       ArrayNode earlier = definition.withArrayProperty("earlier");

@@ -23,15 +23,22 @@ public final class Sources {
 
   /**
    * Checks a listing as a rebuild reads a stored one: what does not fit is left out, and no field
-   * is added. Throws a 400 only if some server might lack the stack to read it.
+   * is added. Throws a 400 only if a server of an earlier release might lack the stack to read it.
    */
   public Checked checkLeniently(byte[] source) {
+    return checkLeniently(source, Budget.COUNTED_DEPTH_LEVEL - 1);
+  }
+
+  /** The same for a cluster at that level, which says whether it may have such a server. */
+  public Checked checkLeniently(byte[] source, int featureLevel) {
     ValueCollector values =
         read(
             source,
             Integer.MAX_VALUE,
             false,
-            Budget.For.RESTORED_LISTING,
+            featureLevel < Budget.COUNTED_DEPTH_LEVEL
+                ? Budget.For.RESTORED_IN_AN_UPGRADE
+                : Budget.For.STORED_LISTING,
             ValueCollector::new,
             ListingReader.IGNORE);
     return new Checked(values.finish().words(schema.wordSpace()).hashes(), new byte[0], null);

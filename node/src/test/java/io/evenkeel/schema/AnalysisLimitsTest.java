@@ -98,7 +98,22 @@ class AnalysisLimitsTest {
     byte[] source = listing("<" + "x".repeat(1_000_000) + ">");
     assertRefused(() -> analysing(TAGS).check(source), "16 MiB of stack");
     assertRefused(() -> analysing(TAGS).sources().analyseStrictly(source, 0), "16 MiB of stack");
-    assertRefused(() -> analysing(TAGS).sources().checkLeniently(source), "16 MiB of stack");
+    assertRefused(() -> analysing(TAGS).sources().checkLeniently(source, 17), "16 MiB of stack");
+  }
+
+  /**
+   * The longest would overflow any stack that a node gives it, and the shortest only a new one's.
+   */
+  @ParameterizedTest
+  @CsvSource({"100000, true", "300000, false", "2000000, false"})
+  void aRestoredListingLacksOnlyTheFieldWhosePatternGoesTooDeep(int repeats, boolean fits) {
+    Schema schema = analysing(TAGS);
+    byte[] source = listing("nurse <" + "x".repeat(repeats) + ">");
+
+    long[] words = schema.sources().checkLeniently(source, 18).words();
+
+    assertThat(words).hasSize(fits ? 2 : 1).contains(schema.keyOf("city=Leeds"));
+    assertThat(schema.sources().wordHashes(source, 0)).isEqualTo(words);
   }
 
   @ParameterizedTest

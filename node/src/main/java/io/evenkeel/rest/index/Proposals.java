@@ -6,6 +6,8 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.DefinitionLimits;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.FeatureLevel;
+import io.evenkeel.schema.Editions;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
@@ -40,24 +42,47 @@ final class Proposals {
 
   /** The coordinators check this too, but a command may be too large to reach them. */
   static void checkLengths(Stream<String> definitions) {
-    refuse(DefinitionLimits.problem(definitions));
+    refuse(DefinitionLimits.problem(definitions, FeatureLevel.NEWEST));
   }
 
   private static void checkText(String definition, @Nullable String replaced) {
     if (Surrogates.hasHalf(definition)) {
       refuse("the index's definition would have half of a surrogate pair");
     }
-    String excess = excess(definition);
-    if (excess != null && (replaced == null || excess(replaced) == null)) {
-      refuse("the index's settings, mappings and aliases must fit in one request: " + excess);
+    Schema schema = Schema.parse(definition);
+    refuse(schema.problem());
+    // What some cluster has held must come back, though its aliases may have longer names now.
+    if (schema.restore() == null
+        && (replaced == null || Schema.parse(replaced).restore() == null)) {
+      checkStated(stated(definition), replaced == null ? List.of() : stated(replaced));
     }
-    refuse(Schema.parse(definition).problem());
   }
 
-  /** Why it could not be one request, as it is when an export is loaded, or null if it could. */
-  private static @Nullable String excess(String definition) {
+  /** One that is past a limit already can still be changed. */
+  private static void checkStated(List<String> editions, List<String> replaced) {
+    if (longest(editions) > Math.max(DefinitionLimits.MOST_STATED_CHARS, longest(replaced))) {
+      refuse(DefinitionLimits.TOO_MUCH_STATED);
+    }
+    String excess = excess(editions);
+    if (excess != null && excess(replaced) == null) {
+      refuse("the index's settings, mappings and aliases must fit in one request: " + excess);
+    }
+  }
+
+  private static List<String> stated(String definition) {
+    return Editions.stated(Schema.parse(definition));
+  }
+
+  private static int longest(List<String> texts) {
+    return texts.stream().mapToInt(String::length).max().orElse(0);
+  }
+
+  /** Why one could not be a request, as it is when an export is loaded, or null if each could. */
+  private static @Nullable String excess(List<String> editions) {
     try {
-      var _ = StrictJson.object(definition.getBytes(UTF_8), "parse_exception");
+      for (String edition : editions) {
+        var _ = StrictJson.object(edition.getBytes(UTF_8), "parse_exception");
+      }
       return null;
     } catch (ApiException e) {
       return e.reason();

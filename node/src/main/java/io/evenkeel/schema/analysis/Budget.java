@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>How much a stack holds depends on what has been compiled. So work that overflows its own
  * thread's is done again on a deeper one, and what is stored gets far more than was allowed when it
- * was checked. Work that makes several MiB is begun again too, so that few threads hold so much at
- * once.
+ * was checked. A {@link MeteredPattern} stops itself, by count, before it has filled that. Work
+ * that makes several MiB is begun again too, so that few threads hold so much at once.
  */
 public final class Budget {
   /** What is analysed. */
@@ -24,8 +24,8 @@ public final class Budget {
     LISTING("listing", 100_000_000, 32, 16),
     /** An earlier release, which had no limits, may have stored it. */
     STORED_LISTING("listing", 1_000_000_000, 32, 512),
-    /** It is read as a stored one, but must leave every server stack to spare. */
-    RESTORED_LISTING("listing", 1_000_000_000, 32, 16),
+    /** It is read as a stored one, but must leave stack to spare on a server that counts none. */
+    RESTORED_IN_AN_UPGRADE("listing", 1_000_000_000, 32, 16),
     QUERY("query", 20_000_000, 1, 16),
     DEFINITION("definition", 100_000_000, 32, 16),
     /** An earlier release may have stored it, so only what would end this process is refused. */
@@ -72,6 +72,9 @@ public final class Budget {
       super(400, "illegal_argument_exception", reason);
     }
   }
+
+  /** From this feature level on, every server counts how deep a pattern goes. */
+  public static final int COUNTED_DEPTH_LEVEL = 18;
 
   /** A few milliseconds of work. */
   private static final long SLOW_STEPS = 1_000_000;
@@ -192,7 +195,7 @@ public final class Budget {
           .join();
     } catch (CompletionException e) {
       throw switch (e.getCause()) {
-        case StackOverflowError _ -> new Exceeded(budget.purpose.pastStack);
+        case StackOverflowError _ -> budget.tooDeep();
         case RuntimeException cause -> cause;
         case null, default -> e;
       };
@@ -209,6 +212,10 @@ public final class Budget {
   /** That of the work which this thread is in. Outside any, it is a new one for a listing. */
   public static Budget current() {
     return CURRENT.isBound() ? CURRENT.get() : new Budget(For.LISTING, Budget::giveWay);
+  }
+
+  Exceeded tooDeep() {
+    return new Exceeded(purpose.pastStack);
   }
 
   boolean isForStored() {

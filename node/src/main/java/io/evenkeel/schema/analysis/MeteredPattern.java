@@ -1,5 +1,6 @@
 package io.evenkeel.schema.analysis;
 
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -21,8 +22,27 @@ final class MeteredPattern {
   /** What a sign such as a bracket or a bar can take, with its ticks, once it is compiled. */
   private static final long SIGN_BYTES = 256;
 
+  /**
+   * How deep the matcher may call itself. Calls are counted, since the bytes that they take depend
+   * on what has been compiled. Twice as many fit in a stored listing's stack, with none compiled.
+   */
+  private static final int MOST_CALLS = 1_000_000;
+
+  private static final int STEPS_PER_COUNTED_CALL = 4;
+
+  private static final StackWalker STACK =
+      StackWalker.getInstance(
+          Set.of(StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.DROP_METHOD_INFO));
+
+  static {
+    var _ = openCalls(); // Loads its classes now, as a nearly full stack would leave them broken.
+  }
+
   private final Pattern pattern;
   private final Pattern ticking;
+
+  /** So many reads and ticks cannot add over {@link #MOST_CALLS}, as a call takes a character. */
+  private final long readsPerCount;
 
   /** What a character or a tick costs. A long class, for one, takes long to test. */
   private final long stepsEach;
@@ -40,6 +60,7 @@ final class MeteredPattern {
     }
     ticking = compile(ticks.pattern());
     stepsEach = 1 + ticks.longestStretch() / CHARS_PER_STEP;
+    readsPerCount = Math.max(1, MOST_CALLS / (ticks.longestStretch() + Ticks.TICK.length()));
   }
 
   /**
@@ -108,21 +129,52 @@ final class MeteredPattern {
   /** With transparent bounds, each tick asks for the text's length. */
   Matcher matcher(Budget budget, CharSequence text) {
     budget.step(stepsEach * text.length());
-    return ticking.matcher(new Counting(text, budget, stepsEach)).useTransparentBounds(true);
+    return ticking.matcher(new Counting(text, budget)).useTransparentBounds(true);
   }
 
-  private record Counting(CharSequence text, Budget budget, long stepsEach)
-      implements CharSequence {
+  /** Those of the matcher that has called this class. */
+  private static long openCalls() {
+    return STACK.walk(
+        frames ->
+            frames
+                .map(StackWalker.StackFrame::getDeclaringClass)
+                .dropWhile(type -> type.getNestHost() == MeteredPattern.class)
+                .takeWhile(type -> type.getPackageName().equals(Pattern.class.getPackageName()))
+                .count());
+  }
+
+  private final class Counting implements CharSequence {
+    private final CharSequence text;
+    private final Budget budget;
+    private long readsUntilCount = readsPerCount;
+
+    Counting(CharSequence text, Budget budget) {
+      this.text = text;
+      this.budget = budget;
+    }
+
     @Override
     public int length() {
-      budget.step(stepsEach);
+      chargeRead();
       return text.length();
     }
 
     @Override
     public char charAt(int index) {
-      budget.step(stepsEach);
+      chargeRead();
       return text.charAt(index);
+    }
+
+    private void chargeRead() {
+      budget.step(stepsEach);
+      if (--readsUntilCount == 0) {
+        readsUntilCount = readsPerCount;
+        long calls = openCalls();
+        if (calls > MOST_CALLS) {
+          throw budget.tooDeep();
+        }
+        budget.step(STEPS_PER_COUNTED_CALL * calls);
+      }
     }
 
     @Override

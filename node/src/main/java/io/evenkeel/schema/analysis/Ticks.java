@@ -10,7 +10,7 @@ import java.util.Deque;
  * after each quantifier and bar, and at the end of each group.
  */
 final class Ticks {
-  private static final String TICK = "(?=)";
+  static final String TICK = "(?=)";
   private static final int END = -1;
 
   /** Whether spaces and comments are left out, and whether only a line feed ends a comment. */

@@ -4,6 +4,7 @@ import static io.evenkeel.sim.cluster.BackupScript.play;
 import static io.evenkeel.sim.cluster.SnapshotRun.REPOSITORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,7 +52,7 @@ class ReplacedIndexTest {
   }
 
   @Test
-  void latestNamesNoMomentOfASuccessor() {
+  void latestDoesNotPassOverAnIndexThatHasTheName() {
     play(
         run -> {
           run.ok("PUT", "/firms", "");
@@ -63,9 +64,22 @@ class ReplacedIndexTest {
           String body =
               "{'indices': '%s', 'rename_pattern': '^', 'rename_replacement': 'x', 'until': 'latest'}";
           assertThat(run.send("POST", restore, body.formatted("*")).toString()).contains(REFUSAL);
-          assertThat(run.ok("POST", restore, body.formatted("jobs")).at("/snapshot/until").asText())
-              .isEqualTo("deletion");
+          assertThat(run.send("POST", restore, body.formatted("jobs")).toString())
+              .contains(REFUSAL);
           run.ok("POST", restore, body.formatted("firms"));
+        });
+  }
+
+  @Test
+  void theMomentThatTheRefusalAdvisesHasEveryWriteOfTheOldIndex() {
+    play(
+        run -> {
+          run.begin("1s");
+          run.add(2);
+          run.ok("DELETE", "/jobs", "");
+          run.add(3);
+          String from = run.restore("latest").toString().replaceAll(".* name from (\\S+Z).*", "$1");
+          assertThat(run.restoredUntil(Instant.parse(from).minusMillis(1))).isEqualTo(2);
         });
   }
 
