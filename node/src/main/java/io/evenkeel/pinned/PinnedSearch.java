@@ -8,10 +8,13 @@ import io.evenkeel.index.Share;
 import io.evenkeel.index.View;
 import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.index.segment.Slots;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
@@ -19,13 +22,16 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.HeapShare;
+import io.evenkeel.runtime.Lists;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.RecordStore;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * Answers the plans that name a pinned view, on one server. The search index alone says which
@@ -86,36 +92,26 @@ public final class PinnedSearch {
     Plan plan = finder.plan();
     PinnedView view = pinned.view();
     var before = new Node.Before(view.start(), true);
-    var untouched = new ArrayList<ShownSegment>();
-    var edited = new ArrayList<ShownSegment>();
-    for (ShownSegment shown : segments) {
-      untouched.add(narrowed(shown, before));
-      ShownSegment written = shown.without(untouched.getLast().slots());
-      edited.add(narrowed(narrowed(written, plan.query()), pinned.filter()));
-    }
-    if (!pinned.byPosition() && filled(edited.stream()).isEmpty()) {
+    List<ShownSegment> untouched = Lists.map(segments, shown -> narrowed(shown, before));
+    List<ShownSegment> written = without(segments, part -> untouched.get(part).slots());
+    List<ShownSegment> edited =
+        Lists.map(written, shown -> narrowed(narrowed(shown, plan.query()), pinned.filter()));
+    if (!pinned.byPosition() && filled(plan.aggs().isEmpty() ? edited : written).isEmpty()) {
       Kernel.search(segments, plan, out);
       return;
     }
+    if (!plan.aggs().isEmpty()) {
+      writeFacets(segments, written, finder, out);
+    }
     room.use(
-        new PlacesRoom.Key(
-            view.id(),
-            view.seal() != null,
-            pinned.search(),
-            Edition.searched(finder.index()).number()),
+        keyOf(finder, pinned.search()),
         plan,
         places -> {
           var hits = new EditedHits(edited, plan, places);
           hits.rank(finder);
           List<Hit> vacant =
               pinned.byPosition() ? vacancies.find(places.vacancies, untouched) : List.of();
-          if (!plan.aggs().isEmpty()) {
-            Stream<ShownSegment> counted =
-                IntStream.range(0, segments.size())
-                    .mapToObj(i -> segments.get(i).without(hits.unmatched(i)));
-            Kernel.search(filled(counted), plan.withTopN(0), out);
-          }
-          Partial found = Kernel.search(filled(untouched.stream()), plan.withoutAggs());
+          Partial found = Kernel.search(filled(untouched), plan.withoutAggs());
           out.total(
               found.total() + (pinned.byPosition() ? vacant.size() : hits.total()),
               found.total() + vacant.size() + hits.total());
@@ -123,12 +119,71 @@ public final class PinnedSearch {
         });
   }
 
+  /**
+   * Facets count the listings that match the query, now and in the view, whatever the post filter
+   * says. A global one counts all that the view had.
+   */
+  private void writeFacets(
+      List<ShownSegment> segments,
+      List<ShownSegment> written,
+      PlaceFinder finder,
+      AnswerWriter out) {
+    Plan plan = finder.plan().withTopN(0);
+    List<ShownSegment> newMatches = notInView(written, plan.query(), finder);
+    if (plan.aggs().stream().noneMatch(AggPlan.Global.class::isInstance)) {
+      Kernel.search(filled(without(segments, part -> newMatches.get(part).slots())), plan, out);
+      return;
+    }
+    List<ShownSegment> created = notInView(written, Node.ALL, finder);
+    var editedIn = new ArrayList<String>();
+    var buffer = new BytesRefBuilder();
+    for (ShownSegment shown : without(newMatches, part -> created.get(part).slots())) {
+      for (int slot = shown.slots().next(0); slot >= 0; slot = shown.slots().next(slot + 1)) {
+        editedIn.add(shown.segment().id(slot, buffer).utf8ToString());
+      }
+    }
+    Kernel.search(
+        filled(without(segments, part -> created.get(part).slots())),
+        plan.within(Nodes.not(Nodes.ids(editedIn))),
+        out);
+  }
+
+  /** Those of the written listings that match a query now, and did not in the view. */
+  private List<ShownSegment> notInView(List<ShownSegment> written, Node query, PlaceFinder finder) {
+    var plan = new Plan(query, null, List.of(), List.of(), 1, false, List.of());
+    List<ShownSegment> matches = Lists.map(written, shown -> narrowed(shown, query));
+    var unmatched = new ArrayList<ShownSegment>();
+    room.use(
+        keyOf(finder, Views.hashOf(plan)),
+        plan,
+        places -> {
+          var hits = new EditedHits(matches, plan, places);
+          hits.rank(finder.withPlan(plan));
+          for (int part = 0; part < matches.size(); part++) {
+            unmatched.add(matches.get(part).with(hits.unmatched(part)));
+          }
+        });
+    return unmatched;
+  }
+
+  private static PlacesRoom.Key keyOf(PlaceFinder finder, long search) {
+    PinnedView view = finder.view();
+    return new PlacesRoom.Key(
+        view.id(), view.seal() != null, search, Edition.searched(finder.index()).number());
+  }
+
+  private static List<ShownSegment> without(List<ShownSegment> parts, IntFunction<Slots> slots) {
+    return IntStream.range(0, parts.size())
+        .mapToObj(part -> parts.get(part).without(slots.apply(part)))
+        .toList();
+  }
+
   private static ShownSegment narrowed(ShownSegment shown, Node query) {
     return shown.with(Kernel.matching(shown, query));
   }
 
-  private static List<ShownSegment> filled(Stream<ShownSegment> segments) {
-    return segments.filter(shown -> !shown.slots().isEmpty()).toList();
+  private static List<ShownSegment> filled(List<ShownSegment> segments) {
+    return segments.stream().filter(shown -> !shown.slots().isEmpty()).toList();
   }
 
   private static void write(Stream<Collection<Hit>> parts, Plan plan, AnswerWriter out) {

@@ -33,6 +33,10 @@ record PlaceFinder(
     Plan plan) {
   private static final long MOST_BYTES = 4 << 20;
 
+  PlaceFinder withPlan(Plan other) {
+    return new PlaceFinder(store, keeper, ranges, index, view, other);
+  }
+
   /** Places as many of them as have that many bytes. */
   void place(List<Unplaced> listings, Places places) {
     if (listings.isEmpty()) {

@@ -207,14 +207,19 @@ public record Views(
    *     its hit, so it then takes twice the hits to be sure of as many positions
    */
   public static Plan in(PinnedView view, Plan plan, boolean byPosition) {
-    byte[] order = PlanCodec.encode(plan.withoutAggs().withAfter(List.of()).withTopN(0));
     return plan.withTopN(byPosition ? 2 * plan.topN() : plan.topN())
         .withPostFilter(
             new Node.Pinned(
                 view,
-                Hashes.of(order, 0, order.length),
+                hashOf(plan),
                 Objects.requireNonNullElse(plan.postFilter(), Node.ALL),
                 byPosition));
+  }
+
+  /** Of what decides a plan's matches and their order, which all its pages share. */
+  static long hashOf(Plan plan) {
+    byte[] order = PlanCodec.encode(plan.withoutAggs().withAfter(List.of()).withTopN(0));
+    return Hashes.of(order, 0, order.length);
   }
 
   /** Runs a search of a view, and again while its servers are catching up with the edits. */

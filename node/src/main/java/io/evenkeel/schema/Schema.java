@@ -132,6 +132,14 @@ public final class Schema {
         whole, path -> hidden.stream().anyMatch(glob -> glob.covers(path)), keptAliases);
   }
 
+  /** This schema without the fields that were added after that version, for reading searches. */
+  public Schema asOf(int mappingVersion) {
+    return new Schema(
+        this,
+        path -> byPath.get(path) instanceof Mapped.Leaf leaf && leaf.since() > mappingVersion,
+        _ -> true);
+  }
+
   /** Those fields, and every field that holds their values. */
   public List<Glob> hiddenBy(List<Glob> fields) {
     return HiddenFields.of(whole, fields);

@@ -142,6 +142,7 @@ public record PointsInTime(Searcher searcher) {
     ScrollId id = scrolls().ids().read(text);
     ObjectNode place = placeOf(id);
     OpenIndex index = scrolls().filteredIndexOf(id);
+    Scrolls.keepUnmappedSorts(body, atStart(index, id).schema());
     var parameters = new HashMap<>(request.params().values());
     parameters.keySet().retainAll(SearchParser.PARAMETERS);
     var matches =
@@ -170,7 +171,7 @@ public record PointsInTime(Searcher searcher) {
                     filled)
                 .page()
             : filled.get();
-    scrolls().requireSameOrder(id, search);
+    requireSameMeaning(matches, scrolls().requireSameOrder(id, search), id);
     var answer = new SearchResponse(index.name(), page);
     SearchResponse.Style style = SearchResponse.Style.of(request.params());
     request.memory().add(answer.sourceBytes());
@@ -180,6 +181,28 @@ public record PointsInTime(Searcher searcher) {
           json.writeStringField("pit_id", text);
           answer.writeSearch(json, request.elapsedMillis(), style);
         });
+  }
+
+  private static OpenIndex atStart(OpenIndex index, ScrollId id) {
+    return index.info().mappingVersion() == id.mappingVersion()
+        ? index
+        : new OpenIndex(
+            index.info(), index.schema().asOf(id.mappingVersion()), index.filter(), index.fence());
+  }
+
+  /** Throws a 404 if a field that was mapped since the start changes the matches or their order. */
+  private static void requireSameMeaning(MatchPages matches, OpenIndex now, ScrollId id) {
+    try {
+      if (now.info().mappingVersion() == id.mappingVersion()
+          || matches.meaningIn(now) == matches.meaningIn(atStart(now, id))) {
+        return;
+      }
+    } catch (ApiException e) {
+      if (e.status() != 400) { // The search has just run, so a 400 is another meaning too.
+        throw e;
+      }
+    }
+    throw Scrolls.meaningChanged(id);
   }
 
   private SearchResult page(

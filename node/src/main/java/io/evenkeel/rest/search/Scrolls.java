@@ -200,7 +200,7 @@ public record Scrolls(Searcher searcher) {
    * A sort by an unmapped field goes by a name that is never mapped. A write could give the field
    * another type than {@code unmapped_type}, and the cursor would then stand for another place.
    */
-  private static void keepUnmappedSorts(ObjectNode body, Schema schema) {
+  static void keepUnmappedSorts(ObjectNode body, Schema schema) {
     for (JsonNode entry : StrictJson.oneOrMany(body.path("sort"))) {
       if (entry instanceof ObjectNode keys) {
         Map<String, JsonNode> renamed = new LinkedHashMap<>();
@@ -258,7 +258,7 @@ public record Scrolls(Searcher searcher) {
     OpenIndex index = requireSameOrder(id, matches.check());
     if (index.info().mappingVersion() != id.mappingVersion()
         && matches.meaningIn(index) != id.meaning()) {
-      throw ended(id, "given a field or an analyzer that changes what the search means");
+      throw meaningChanged(id);
     }
     if (!page.page().isEmpty() && request.permit().state() != Permit.State.ENDED) {
       repeats.count(text);
@@ -304,6 +304,10 @@ public record Scrolls(Searcher searcher) {
       ApiException error = Errors.explain(e);
       throw error.status() == 404 ? ended(id, searcher.indexes().howGone()) : error;
     }
+  }
+
+  static ApiException meaningChanged(ScrollId id) {
+    return ended(id, "given a field or an analyzer that changes what the search means");
   }
 
   private static ApiException ended(ScrollId id, String how) {

@@ -180,6 +180,52 @@ class PointsInTimeTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", 'all': {'global': {}}"})
+  void facetsCountItsMatchesWhateverThePostFilterSays(String global) {
+    play(
+        () -> {
+          ok("PUT /jobs/_doc/0 {'n': 1, 'title': 'cook'}");
+          String pit = open();
+          ok("PUT /jobs/_doc/0 {'n': 900, 'title': 'nurse'}");
+          ok("PUT /jobs/_doc/1 {'n': 500, 'title': 'nurse'}");
+          ok("PUT /jobs/_doc/new {'n': 1, 'title': 'nurse'}");
+          ok("PUT /jobs/_doc/other?refresh=true {'n': 1, 'title': 'cook'}");
+          ok("POST /jobs/_refresh");
+          JsonNode counted =
+              page(
+                  pit,
+                  "'query': {'match': {'title': 'nurse'}}, 'post_filter': {'range': {'n': {'gt': 99}}}, 'aggs': {'n': {'stats': {'field': 'n'}}%s}"
+                      .formatted(global));
+
+          assertThat(counted.at("/aggregations/n/count").asInt()).isEqualTo(LISTINGS - 1);
+          assertThat(counted.at("/aggregations/n/max").asInt()).isEqualTo(500);
+          assertThat(counted.at("/aggregations/all/doc_count").asInt())
+              .isEqualTo(global.isEmpty() ? 0 : LISTINGS);
+        });
+  }
+
+  @Test
+  void aNewFieldEndsOnlyTheSearchesWhoseMeaningItChanges() {
+    play(
+        () -> {
+          String pit = open();
+          String sorted =
+              "'size': 40, 'sort': [{'boost': {'order': 'desc', 'unmapped_type': 'long'}}, '_id']";
+          String lacking = "'query': {'bool': {'must_not': {'exists': {'field': 'boost'}}}}";
+          JsonNode first = page(pit, sorted);
+          assertThat(search(pit, lacking).status()).isEqualTo(200);
+          ok("PUT /jobs/_doc/new?refresh=true {'boost': 1.5}");
+
+          assertThat(ids(page(pit, sorted + ", 'search_after': " + first.at("/hits/hits/39/sort"))))
+              .hasSize(LISTINGS - 40)
+              .doesNotContainAnyElementsOf(ids(first));
+          assertThat(search(pit, lacking).status()).isEqualTo(404);
+          assertThat(search(pit, "'sort': ['boost']").status()).isEqualTo(404);
+          assertThat(search(pit, "'query': {'match': {'title': 'nurse'}}").status()).isEqualTo(200);
+        });
+  }
+
   @Test
   void itEndsOnlyWhenItIsDeletedOrLeftUnused() {
     play(
