@@ -7,7 +7,8 @@ Kind: balance
 
 **Fix.** From feature level 17, the server [is given its listings before it joins](../readmission.md), for up to 15 s. `ReturningServerIT` and `VerifyIT.noHealthyLookIsAboveTheLimitEvenAtAServersReturn` test that.
 
-**Open.** It joins unlevelled after those 15 s, and when a whole group has stopped. It also did [during the upgrade from level 16](../readmission.md#beside-servers-of-level-16), which no longer rolls.
+**Open.** It joins unlevelled after those 15 s, after 1 s if another server is down, and when a whole group has stopped. It also did [during the upgrade from level 16](../readmission.md#beside-servers-of-level-16), which no longer rolls.
+`BalanceInOperationsTest.aWordIsLevelAtAServersReturnThoughAnotherIsDown` and `soIsOneWhenAllServersStartAfterOneHadBeenAway` are expected to fail.
 
 The rest of this page is from before the fix.
 

@@ -271,6 +271,27 @@ class KeepersTest {
     assertThat(newRouter().newest().docCount("title")).isEqualTo(36);
   }
 
+  @Test
+  @KnownBug(value = "router-declines-true-counts-for-good", failsAt = "the router that missed it")
+  void aRouterThatMissedAPurgeTakesItsCountsAfterSuchARestart() {
+    var missing = new Address("router-" + routers, 1);
+    StatisticsClient router = newRouter();
+    world.filter((from, to, _) -> from.equals(missing) || to.equals(missing));
+    Arrays.fill(listings, 2);
+    awaited(newRouter().refresh());
+    assertThat(router.newest().docCount("title")).isEqualTo(40);
+
+    Arrays.fill(rebuilding, true);
+    IntStream.range(0, SERVERS).forEach(this::boot);
+    world.filter((_, _, _) -> false);
+    world.runFor(Duration.ofSeconds(15));
+    Arrays.fill(rebuilding, false);
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(newRouter().newest().docCount("title")).isEqualTo(8);
+    assertThat(router.newest().docCount("title")).as("the router that missed it").isEqualTo(8);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 8, 20, 24})
   void notedCountsThatAreDamagedAreNotUsed(int place) throws IOException {

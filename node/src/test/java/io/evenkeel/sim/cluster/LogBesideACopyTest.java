@@ -21,6 +21,7 @@ import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -323,50 +324,71 @@ class LogBesideACopyTest {
         });
   }
 
-  /** The snapshot and the rounds are made to be another cluster's, so this one is the third. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aThirdClusterWaitsToSeeWhetherTheOriginalRuns(boolean runs) {
     play(
         run -> {
-          run.begin("1m");
-          run.pass(60);
-          var log = new Log(run.blobs());
-          Log.Part before = log.read(log.rounds().getLast()).parts().getFirst();
-          long moment = run.add(2);
-          run.pass(60);
-          Log.Part next = log.read(log.rounds().getLast()).parts().getFirst();
-          long now = run.cluster.whole.time.millis();
-          var originals = new Branch(1, 0, "0".repeat(12), 1, 0, 0);
-          originals.store(run.blobs());
-          IndexId index = giveSnapshotTo(run, originals);
-          Function<Log.Part, Log.Round> theirs =
-              part ->
-                  new Log.Round(List.of(new Log.Part(index, part.definition(), part.stretches())));
-          log.append(originals, now - 1, theirs.apply(before));
-          Branch later = originals.relabelled(0, now);
-          later.store(run.blobs());
-          log.append(later, now, theirs.apply(afterRestart(before, now)));
+          Answer reply = restoreAsAThirdCluster(run, 55, runs);
 
-          Supplier<Answer> reply =
-              run.send(
-                  0,
-                  Caller.LOCAL,
-                  "POST %s/theirs/_restore?wait_for_completion %s"
-                      .formatted(
-                          SnapshotRun.REPOSITORY,
-                          "{'rename_pattern': '.+', 'rename_replacement': 'copy', 'until': '%d'}"
-                              .formatted(moment)));
-          run.pass(55);
-          if (runs) {
-            later.setAside(run.blobs());
-            log.append(originals, run.cluster.whole.time.millis(), theirs.apply(next));
-          }
-
-          assertThat(reply.get().status()).as("%s", reply.get()).isEqualTo(200);
+          assertThat(reply.status()).as("%s", reply).isEqualTo(200);
           assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt())
               .isEqualTo(runs ? 2 : 1);
         });
+  }
+
+  @Test
+  @KnownBug(value = "copy-supplies-a-third-clusters-restore", failsAt = "the restored listings")
+  void itIsNotGivenTheCopysHistoryWhileTheOriginalCannotShip() {
+    play(
+        run -> {
+          Answer reply = restoreAsAThirdCluster(run, 180, true);
+
+          assertThat(reply.status()).as("%s", reply).isIn(200, 409, 503);
+          if (reply.status() == 200) {
+            assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt())
+                .as("the restored listings")
+                .isEqualTo(2);
+          }
+        });
+  }
+
+  /** The snapshot and the rounds are made to be another cluster's, so this one is the third. */
+  private static Answer restoreAsAThirdCluster(BackupScript run, int silentSeconds, boolean runs) {
+    run.begin("1m");
+    run.pass(60);
+    var log = new Log(run.blobs());
+    Log.Part before = log.read(log.rounds().getLast()).parts().getFirst();
+    long moment = run.add(2);
+    run.pass(60);
+    Log.Part next = log.read(log.rounds().getLast()).parts().getFirst();
+    long now = run.cluster.whole.time.millis();
+    var originals = new Branch(1, 0, "0".repeat(12), 1, 0, 0);
+    originals.store(run.blobs());
+    IndexId index = giveSnapshotTo(run, originals);
+    Function<Log.Part, Log.Round> theirs =
+        part -> new Log.Round(List.of(new Log.Part(index, part.definition(), part.stretches())));
+    log.append(originals, now - 1, theirs.apply(before));
+    Branch later = originals.relabelled(0, now);
+    later.store(run.blobs());
+    log.append(later, now, theirs.apply(afterRestart(before, now)));
+
+    Supplier<Answer> reply =
+        run.send(
+            0,
+            Caller.LOCAL,
+            "POST %s/theirs/_restore?wait_for_completion %s"
+                .formatted(
+                    SnapshotRun.REPOSITORY,
+                    "{'rename_pattern': '.+', 'rename_replacement': 'copy', 'until': '%d'}"
+                        .formatted(moment)));
+    run.pass(silentSeconds);
+    if (runs) {
+      later.setAside(run.blobs());
+      log.append(originals, run.cluster.whole.time.millis(), theirs.apply(next));
+    }
+
+    return reply.get();
   }
 
   /** Stores the first snapshot again as [theirs], and returns its index. */

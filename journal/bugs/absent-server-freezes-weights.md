@@ -1,0 +1,14 @@
+# While a server is away, edits and deletes change no weight
+
+Status: open
+Kind: wrong answer
+
+**Found by** a tester.
+
+**How it shows.** One of three servers was killed, and a feed replaced half of 900 listings. A word that was new since then weighed as if one listing had it: 2.91 for 0.32. Complete answers came in the opposite order, with no limit in time.
+
+**Suspected cause.** Nobody counts an absent owner's listings, so `Publisher.isWhole` is false. `RecountSchedule.isDue` then recounts only for growth.
+
+**To try.** The same as for [counts that lack its listings](absent-server-skews-scores.md).
+
+**Test.** `ScoresInAnOutageTest.editsChangeTheWeightsWhileAServerIsAway` is expected to fail.

@@ -1,0 +1,108 @@
+package io.evenkeel.sim.cluster;
+
+import static io.evenkeel.sim.cluster.Words.play;
+import static java.util.stream.IntStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Caller;
+import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Seal;
+import io.evenkeel.testing.KnownBug;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What a client has begun to use goes on working, with no operator's help. */
+class LastingServiceTest {
+  @Test
+  @KnownBug(value = "seal-outlasts-the-coordinators", failsAt = "the write to the index")
+  void anIndexTakesWritesAfterItsDeletionFailedWithTheCoordinators() {
+    play(
+        3,
+        3,
+        words -> {
+          BackupScript run = words.run();
+          words.write(range(0, 1), _ -> "cook");
+          run.pass(5);
+          var deletion = run.send(0, Caller.LOCAL, "DELETE /a");
+          ServerProcess server = words.servers().getFirst();
+          assertThat(
+                  run.world.runUntil(
+                      () -> !Seal.in(server.maps.current().registry()).isEmpty(),
+                      Duration.ofSeconds(1)))
+              .isTrue();
+          range(0, 3).forEach(run.cluster.coordinators::kill);
+          assertThat(deletion.get().status()).isIn(500, 503);
+          words.ask("GET /a/_doc/0");
+          words.ask("PUT /jobs/_doc/2 {}");
+
+          Answer write = run.send(0, Caller.LOCAL, "PUT /a/_doc/1 {'title': 'vet'}").get();
+
+          assertThat(write.status()).as("the write to the index: %s", write).isEqualTo(201);
+        });
+  }
+
+  @Test
+  @KnownBug(value = "point-in-time-outlives-its-counts", failsAt = "the next page")
+  void aPointInTimeByScoreLastsForItsKeepAliveHoweverOftenTheCountsChange() {
+    play(
+        3,
+        3,
+        words -> {
+          words.write(range(0, 4), _ -> "cook");
+          words.refresh();
+          JsonNode id = words.ask("POST /a/_search/point_in_time?keep_alive=12h").path("pit_id");
+          String page =
+              "POST /_search {'pit': {'id': %s}, 'query': {'match': {'title': 'cook'}}, 'size': 2, 'sort': ['_score', '_id']"
+                  .formatted(id);
+          String next =
+              page
+                  + ", 'search_after': %s}"
+                      .formatted(words.ask(page + "}").at("/hits/hits/1/sort"));
+          assertThat(words.ask(next).findValuesAsText("_id")).containsExactly("2", "3");
+
+          for (int listing = 4; listing < 270; listing++) {
+            words.write(range(listing, listing + 1), _ -> "vet");
+            words.ask("POST /a/_refresh");
+          }
+          words.run().restartRouters(_ -> {});
+
+          Answer answer = words.run().send(0, Caller.LOCAL, next).get();
+          assertThat(answer.json().findValuesAsText("_id"))
+              .as("the next page: %s", answer)
+              .containsExactly("2", "3");
+        });
+  }
+
+  /** Its definition is stored as release 0.2.0 stored it, with no version of the analysis. */
+  @Test
+  @KnownBug(value = "old-index-misses-plurals", failsAt = "the hits for the singular")
+  void anIndexOfAnEarlierReleaseComesToFindPlurals() {
+    String stored =
+        """
+        {"format":1,"settings":{},"mappings":{"properties":{"title":{"type":"text","analyzer":"jobs"}}}}""";
+    play(
+        3,
+        3,
+        words -> {
+          BackupScript run = words.run();
+          var index = new Command.ChangeIndexes.NewIndex("old", stored, 0);
+          var seen = IndexInfo.mappingVersions(run.cluster.map().indexes());
+          run.operator.order(
+              new Command.ChangeIndexes(1, seen, index, Map.of(), List.of()), _ -> {});
+          run.pass(5);
+          run.ok(Caller.LOCAL, "PUT /old/_doc/1 {'title': 'Mechanics wanted'}");
+          run.pass(60);
+
+          assertThat(run.get("/old/_mapping")).contains("jobs");
+          assertThat(run.get("/old/_search?q=title:mechanics")).contains("wanted");
+          assertThat(run.get("/old/_search?q=title:mechanic"))
+              .as("the hits for the singular")
+              .contains("wanted");
+        });
+  }
+}

@@ -1,0 +1,147 @@
+package io.evenkeel.sim.cluster;
+
+import static io.evenkeel.sim.cluster.BackupScript.play;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Caller;
+import io.evenkeel.testing.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a search box sends finds what it finds in OpenSearch. */
+class TypedSearchesTest {
+  @Test
+  @KnownBug(value = "as-you-type-mapping-is-refused", failsAt = "the mapping as it is shown")
+  void aFieldForTypeAheadMayStateThatItHasNoDocValues() {
+    play(
+        run -> {
+          String body =
+              "{'mappings': {'properties': {'title': {'type': 'search_as_you_type', 'max_shingle_size': 3%s}}}}";
+          run.ok("PUT", "/plain", body.formatted(""));
+
+          assertThat(run.send("PUT", "/shown", body.formatted(", 'doc_values': false")).status())
+              .as("the mapping as it is shown")
+              .isEqualTo(200);
+        });
+  }
+
+  @Test
+  @KnownBug(value = "as-you-type-ranks-by-false-pairs", failsAt = "the title with the typed words")
+  void aStopWordThatWasTypedFavoursTitlesWithOneThere() {
+    play(
+        run -> {
+          fill(
+              run,
+              "",
+              "'type': 'search_as_you_type', 'analyzer': 'english'",
+              "Head of Sales",
+              "Head Gardener",
+              "Baker");
+
+          JsonNode hits =
+              search(
+                      run,
+                      """
+                      'query': {'multi_match': {'query': 'head of ', 'type': 'bool_prefix',
+                        'fields': ['title', 'title._2gram', 'title._3gram']}}""")
+                  .at("/hits/hits");
+
+          assertThat(hits.findValuesAsText("title"))
+              .containsExactlyInAnyOrder("Head of Sales", "Head Gardener");
+          assertThat(scoreOf(hits, "Head of Sales"))
+              .as("the title with the typed words")
+              .isGreaterThan(1.2 * scoreOf(hits, "Head Gardener"));
+        });
+  }
+
+  private static double scoreOf(JsonNode hits, String title) {
+    return hits.valueStream()
+        .filter(hit -> hit.at("/_source/title").asText().equals(title))
+        .mapToDouble(hit -> hit.path("_score").asDouble())
+        .sum();
+  }
+
+  @Test
+  @KnownBug(value = "typing-men-finds-managers", failsAt = "the titles that begin so")
+  void anUnfinishedWordIsNotTakenForAPlural() {
+    play(
+        run -> {
+          fill(run, "", "'type': 'text', 'analyzer': 'jobs'", "Youth Mentor", "Store Manager");
+          String typed = "'query': {'match_phrase_prefix': {'title': '%s'}}";
+          assertThat(titles(run, typed.formatted("ment"))).containsExactly("Youth Mentor");
+
+          assertThat(titles(run, typed.formatted("men")))
+              .as("the titles that begin so")
+              .contains("Youth Mentor");
+        });
+  }
+
+  @Test
+  @KnownBug(value = "phrase-suggestions-repeat-words", failsAt = "the best suggestion")
+  void aSuggestedPhraseHasEachWordOnceAndNoFiller() {
+    play(
+        run -> {
+          fill(
+              run,
+              "'analysis': {'analyzer': {'paired': {'tokenizer': 'standard', 'filter': ['lowercase', 'stop', 'shingle']}}}",
+              "'type': 'text', 'analyzer': 'paired'",
+              "Teacher of Music",
+              "Pastry Chef",
+              "Teacher Trainer");
+          assertThat(suggestion(run, "pastri chef")).isEqualTo("pastry chef");
+
+          assertThat(suggestion(run, "teachr of music"))
+              .as("the best suggestion")
+              .isIn("teacher music", "teacher of music");
+        });
+  }
+
+  private static String suggestion(BackupScript run, String typed) {
+    return search(
+            run, "'suggest': {'s': {'text': '%s', 'phrase': {'field': 'title'}}}".formatted(typed))
+        .at("/suggest/s/0/options/0/text")
+        .asText();
+  }
+
+  @Test
+  @KnownBug(value = "patterns-pass-over-ranges", failsAt = "the hits by a pattern")
+  void aPatternOfNamesTakesInRangeFields() {
+    play(
+        run -> {
+          run.ok(
+              "PUT",
+              "/new",
+              "{'mappings': {'properties': {'pay_band': {'type': 'integer_range'}}}}");
+          run.ok(
+              Caller.LOCAL,
+              "PUT /new/_doc/1?refresh {'title': 'Vet', 'pay_band': {'gte': 40, 'lte': 55}}");
+          String query = "'query': {'query_string': {'query': '%s:>30'}}";
+          assertThat(titles(run, query.formatted("pay_band"))).containsExactly("Vet");
+
+          assertThat(titles(run, query.formatted("pay_\\\\*")))
+              .as("the hits by a pattern")
+              .containsExactly("Vet");
+        });
+  }
+
+  private static void fill(BackupScript run, String settings, String mapping, String... titles) {
+    run.ok(
+        "PUT",
+        "/new",
+        "{'settings': {%s}, 'mappings': {'properties': {'title': {%s}}}}"
+            .formatted(settings, mapping));
+    for (String title : titles) {
+      run.ok(Caller.LOCAL, "POST /new/_doc {'title': '" + title + "'}");
+    }
+    run.ok("POST", "/new/_refresh", "");
+  }
+
+  private static List<String> titles(BackupScript run, String body) {
+    return search(run, body).findValuesAsText("title");
+  }
+
+  private static JsonNode search(BackupScript run, String body) {
+    return run.ok("POST", "/new/_search", "{" + body + "}");
+  }
+}
