@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 /** A moment is restored with the definitions that it had, or is refused. */
 class LateDatesTest {
   @Test
-  @KnownBug(value = "paused-server-misdates-a-change", failsAt = "the restored aliases")
+  @KnownBug(value = "paused-server-misdates-a-change", failsAt = "the restored mapping")
   void aChangeKeepsItsTimeThoughOnlyAServerThatWasPausedIsLeftToShipIt() {
     new BackupScript(
             _ -> new SimCluster.Shape(3, 3, 1, 3, 3, 1),
@@ -23,7 +23,8 @@ class LateDatesTest {
               run.unmounted(
                   () -> {
                     paused.node.pause();
-                    run.ok("PUT", "/jobs/_alias/board", "");
+                    run.ok(
+                        "PUT", "/jobs/_mapping", "{'properties': {'city': {'type': 'keyword'}}}");
                     moment.set(run.add(2));
                     run.pass(1);
                     paused.node.resume();
@@ -41,7 +42,7 @@ class LateDatesTest {
               assertThat(reply.status()).as("%s", reply).isIn(200, 400, 409);
               if (reply.status() == 200) {
                 assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt()).isEqualTo(2);
-                assertThat(run.get("/copy/_alias")).as("the restored aliases").contains("board");
+                assertThat(run.get("/copy/_mapping")).as("the restored mapping").contains("city");
               }
             })
         .run();
