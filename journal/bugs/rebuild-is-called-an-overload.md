@@ -9,8 +9,8 @@ Kind: other promise
 
 **Cause.** Refused frames counted as busy time with nothing answered. So servers reported a capacity of half a search a second, and routers shed by that.
 
-**Fix.** `CapacityMeter` leaves out the time in which frames were only refused.
+**Fix.** `CapacityMeter` leaves out the time in which frames were only refused. In three runs, 0, 1 and 1,618 of about 9,000 searches were still shed, on a busy machine where the servers were also indexing. So while an index's answers lack some servers, `Refusals` names them.
 
-**Test.** `CapacityMeterTest.timeSpentOnRefusalsSaysNothingOfTheCapacity`.
+**Test.** `CapacityMeterTest.timeSpentOnRefusalsSaysNothingOfTheCapacity` and `RefusalsTest`.
 
 **Cost.** None.

@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -55,13 +54,9 @@ public final class SearchService {
     }
   }
 
-  /** Wrapped once, or every refusal would fill in a wrapper's stack trace. */
-  @SuppressWarnings("StaticAssignmentOfThrowable") // Nobody reads its stack trace.
-  private static final CompletionException SHED =
-      new CompletionException(ApiException.overloaded("too many searches are waiting"));
-
   private record Track(Parts parts, Admission admission) {}
 
+  private final Refusals refusals = new Refusals();
   private final Track cheap;
   private final Track costly;
   private final StatisticsClients statistics;
@@ -133,7 +128,7 @@ public final class SearchService {
       Executor caller,
       MemoryBudget.@Nullable Claim payer) {
     if (cheap.admission.shedsAny(cheap.parts.loop.nowNanos())) {
-      return CompletableFuture.failedFuture(SHED);
+      return CompletableFuture.failedFuture(refusals.of(index.id()));
     }
     return Futures.attempt(
             () -> admit(index, parse, fixed, onlyServers, view, startNanos, caller, payer, false))
@@ -174,7 +169,7 @@ public final class SearchService {
     Track track = provedCostly || PlanCost.isCostly(request.plan()) ? costly : cheap;
     Duration timeout = requireNonNullElse(request.timeout(), FanOut.LONGEST_WAIT);
     if (!track.admission.tryEnter(track.parts.loop.nowNanos(), timeout.toNanos())) {
-      return CompletableFuture.failedFuture(SHED);
+      return CompletableFuture.failedFuture(refusals.of(index.id()));
     }
     Parts parts = track.parts.paidBy(payer);
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
@@ -205,7 +200,9 @@ public final class SearchService {
               if (timedOut
                   && request.timeout() == null
                   && track.admission.wasSharedSince(startNanos)) {
-                throw SHED;
+                throw refusals.of(index.id());
+              } else if (result != null && !timedOut && onlyServers == null) {
+                refusals.answered(index.id(), result.missing());
               }
             },
             caller);
