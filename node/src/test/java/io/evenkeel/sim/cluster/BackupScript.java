@@ -17,6 +17,7 @@ import java.util.function.UnaryOperator;
 /** One story of backups, told step by step on a cluster whose index has one listing. */
 final class BackupScript extends SnapshotRun {
   private final Consumer<BackupScript> events;
+  private boolean wentBack;
 
   BackupScript(Consumer<BackupScript> events) {
     this(shape -> shape, events);
@@ -51,10 +52,15 @@ final class BackupScript extends SnapshotRun {
     ok("PUT", REPOSITORY + "/s?wait_for_completion", "");
   }
 
-  /** Returns a moment between this write and the next. It accepts a rollback that holds it up. */
+  /** Says that the disks have been put back, so that {@link #add} may accept a rollback. */
+  void wentBack() {
+    wentBack = true;
+  }
+
+  /** Returns a moment between this write and the next. */
   long add(int id) {
     Answer answer = send("PUT", "/jobs/_doc/" + id, "{}");
-    if (answer.toString().contains("lack writes that it shipped")) {
+    if (wentBack && answer.toString().contains("lack writes that it shipped")) {
       ok("POST", "/_evenkeel/accept_rollback", "");
       pass(1);
       answer = send("PUT", "/jobs/_doc/" + id, "{}");

@@ -127,6 +127,7 @@ class LogAfterOldDisksTest {
               run.pass(3);
               stop(run);
               cluster.coordinators.disk(0).restore(oldMap);
+              run.wentBack();
               start(run, List.of());
               replace(run, ids);
               long moment = run.add(3);

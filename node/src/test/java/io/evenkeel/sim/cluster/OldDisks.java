@@ -49,6 +49,7 @@ final class OldDisks {
       byte[] copy = disk.read();
       steps.add(() -> disk.restore(copy));
     }
+    steps.add(run::wentBack);
     return () -> steps.forEach(Runnable::run);
   }
 

@@ -178,7 +178,33 @@ final class ScrollRun extends SeededRun {
               finish();
             }
           },
-          () -> readAfter(pit));
+          () -> {
+            Violation.unless(
+                from > 0 && IntStream.range(0, IDS).anyMatch(id -> mayHaveLeft(id, from + size)),
+                () -> "a page from " + from + " is refused, though no listing has left");
+            readAfter(pit);
+          });
+    }
+
+    /** Whether it may have stood before that position at the start, and has stopped matching. */
+    private boolean mayHaveLeft(int id, int position) {
+      List<Version> history = sent.get(id);
+      for (int version = oldestAtStart[id]; version <= newestAtStart[id]; version++) {
+        Version then = history.get(version);
+        if (then.open
+            && !history.stream().skip(version).allMatch(Version::open)
+            && IntStream.range(0, IDS).filter(other -> isAhead(other, then.pay)).count()
+                < position) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Whether it surely matched at the start with a higher pay. */
+    private boolean isAhead(int id, int pay) {
+      return sent.get(id).subList(oldestAtStart[id], newestAtStart[id] + 1).stream()
+          .allMatch(each -> each.open && each.pay > pay);
     }
 
     /** Goes on as a 409 advises. The total may have been one without gaps. */
