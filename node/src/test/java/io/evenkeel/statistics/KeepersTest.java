@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -274,12 +275,19 @@ class KeepersTest {
   @Test
   @KnownBug(value = "router-declines-true-counts-for-good", failsAt = "the router that missed it")
   void aRouterThatMissedAPurgeTakesItsCountsAfterSuchARestart() {
-    var missing = new Address("router-" + routers, 1);
-    StatisticsClient router = newRouter();
+    var missing = new Address("router-missing", 1);
+    SimNode node = world.boot(missing);
+    StatisticsClient router =
+        new StatisticsClients(node, node.calls(), maps, Set::of, node)
+            .of(Edition.searched(maps.current().indexes().getFirst()));
+    listings[1]++;
+    awaited(newRouter().refresh());
+    assertThat(router.newest().docCount("title")).as("a count that was announced").isEqualTo(41);
+
     world.filter((from, to, _) -> from.equals(missing) || to.equals(missing));
     Arrays.fill(listings, 2);
     awaited(newRouter().refresh());
-    assertThat(router.newest().docCount("title")).isEqualTo(40);
+    assertThat(router.newest().docCount("title")).isEqualTo(41);
 
     Arrays.fill(rebuilding, true);
     IntStream.range(0, SERVERS).forEach(this::boot);

@@ -116,12 +116,14 @@ class TypedSearchesTest {
           run.ok(
               Caller.LOCAL,
               "PUT /new/_doc/1?refresh {'title': 'Vet', 'pay_band': {'gte': 40, 'lte': 55}}");
+          run.ok(Caller.LOCAL, "PUT /new/_doc/2?refresh {'title': 'Cook', 'pay_flat': 35}");
           String query = "'query': {'query_string': {'query': '%s:>30'}}";
           assertThat(titles(run, query.formatted("pay_band"))).containsExactly("Vet");
 
-          assertThat(titles(run, query.formatted("pay_\\\\*")))
-              .as("the hits by a pattern")
-              .containsExactly("Vet");
+          List<String> found = titles(run, query.formatted("pay_\\\\*"));
+
+          assertThat(found).contains("Cook");
+          assertThat(found).as("the hits by a pattern").containsExactlyInAnyOrder("Cook", "Vet");
         });
   }
 
