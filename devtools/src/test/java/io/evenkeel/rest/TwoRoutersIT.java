@@ -185,7 +185,8 @@ class TwoRoutersIT {
       cluster.send("DELETE", "/jobs/_doc/1", "").orThrow();
       socket.getOutputStream().write("{}".getBytes(UTF_8));
 
-      assertThat(reply.readAllAsString()).contains("HTTP/1.1 200", "\"result\":\"noop\"");
+      // Its body may be from a client that had seen the delete, so it is not superseded either.
+      assertThat(reply.readAllAsString()).contains("HTTP/1.1 429", "a later request");
     }
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
   }

@@ -33,14 +33,16 @@ final class Precedence {
   /**
    * A request that came between these times, if its router's clock runs like this one.
    *
+   * @param linkNanos how much of the time between them its command was on its way here
    * @param driftNanos how far off they can be if not
    */
-  private record Dated(List<Wish> wishes, long earliestNanos, long latestNanos, long driftNanos) {
-    /** On any try but its last, a request is also late if only a better date could tell. */
+  private record Dated(
+      List<Wish> wishes, long earliestNanos, long latestNanos, long linkNanos, long driftNanos) {
+    /** Only the last try widens the window by a slow link, since a better date could tell. */
     boolean mayFollow(Dated other, boolean lastTry) {
       long atMost = latestNanos - other.earliestNanos;
       return atMost + driftNanos + other.driftNanos > VAGUEST_NANOS
-          || (lastTry ? earliestNanos - other.latestNanos : atMost) > TICK_NANOS;
+          || atMost > TICK_NANOS + (lastTry ? linkNanos + other.linkNanos : 0);
     }
 
     /** Two wishes that both requests have, as to remove an alias everywhere and add it, agree. */
@@ -83,7 +85,7 @@ final class Precedence {
     if (ticket == null || !(commands.getLast() instanceof NoteIntent intent)) {
       return true;
     }
-    Dated dated = date(intent, ticket.issuedNanos() - intent.heldNanos());
+    Dated dated = date(intent, ticket.issuedNanos());
     boolean judged = intent.onlyAsks() || !commands.getFirst().equals(Command.NOTHING);
     if (judged && isLate(intent, dated)) {
       return false;
@@ -128,7 +130,10 @@ final class Precedence {
   /** The rates of two machines' clocks may differ by 2%. */
   private Dated date(NoteIntent intent, long sentAfterNanos) {
     long age = intent.ageNanos();
-    return new Dated(intent.wishes(), sentAfterNanos - age, clock.nowNanos() - age, age / 50);
+    long now = clock.nowNanos();
+    long oldest = age + intent.heldNanos();
+    return new Dated(
+        intent.wishes(), sentAfterNanos - oldest, now - age, now - sentAfterNanos, oldest / 50);
   }
 
   private void note(NoteIntent intent, Dated dated) {
@@ -150,7 +155,7 @@ final class Precedence {
 
   private void forget(long nanos) {
     if (forgotten == null || nanos - forgotten.latestNanos > 0) {
-      forgotten = new Dated(List.of(), nanos, nanos, 0);
+      forgotten = new Dated(List.of(), nanos, nanos, 0, 0);
     }
   }
 }

@@ -98,6 +98,11 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     startChecks(context);
   }
 
+  @Override
+  public void channelRegistered(ChannelHandlerContext context) {
+    reads.watch();
+  }
+
   private void startChecks(ChannelHandlerContext context) {
     long period = limits.patience().toNanos() / CHECKS;
     checks =
@@ -110,9 +115,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Whether to decode the bytes that are waiting. If not, the decoder is told when to go on. */
   boolean wantsInput() {
     paused = !hasRoom();
-    if (paused) {
-      reads.paused();
-    }
+    reads.decoding(paused);
     forHeaders.runWhile(!paused && arriving == null);
     return !paused;
   }
@@ -143,7 +146,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (message instanceof HttpContent content) {
       exchange.read(content.content(), content instanceof LastHttpContent);
       if (content instanceof LastHttpContent) {
-        exchange.bodyCame(reads);
+        exchange.came(reads);
         endBody();
       }
     }
@@ -160,7 +163,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (exchange.isWork()) {
         working = true;
       }
-      exchange.headCame(reads);
+
       owesContinue = HttpUtil.is100ContinueExpected(head);
       forCredentials.runWhile(!gate.hasAdmitted());
     }
@@ -179,7 +182,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void endBody() {
     closing |= arriving != null && !arriving.keepsAlive();
-    reads.requestEnded(arriving != null && arriving.isReadOnly());
+    reads.requestEnded();
     arriving = null;
     owesContinue = false;
     forBody.reset();
@@ -188,6 +191,10 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     forBody.runWhile(arriving != null);
+    if (!unanswered.isEmpty()) {
+      unanswered.getLast().cameLast(reads);
+    }
+    reads.roundEnded();
     advance(context);
   }
 

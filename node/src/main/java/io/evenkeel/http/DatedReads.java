@@ -4,135 +4,157 @@ import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Clock;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
-import io.netty.channel.ChannelException;
 import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.UncheckedBooleanSupplier;
-import java.time.Duration;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Knows when the bytes that a connection is reading reached this machine. After a stall that is
- * long ago. The kernel must be asked before the first read: that makes room for the rest of a large
- * request, which then looks new. Only an allocator is called so early.
+ * Bounds when each of a connection's requests reached this machine: after the connection was last
+ * found empty, and before its last byte was read. It is an allocator because only that is told of
+ * every read. Confined to the connection's thread.
  *
- * <p>A search needs no date. So where one is likely, the first read is too small to make room, and
- * nothing has stalled, the kernel is asked only once the bytes turn out to be anything else.
+ * <p>An empty socket does not prove that the client has sent everything. The rest may be waiting
+ * for this router, behind a TLS handshake or a window that was full. So bytes are dated by the
+ * start of their <b>burst</b>, which lasts until the socket is empty at the end of a request, or
+ * has been silent for longer than the burst took.
  */
 @SuppressWarnings("deprecation") // Netty's own interface returns the deprecated Handle.
 final class DatedReads implements RecvByteBufAllocator {
-  /** Bytes that come later than this after the last round were not waiting for it. */
-  private static final long PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
+  /** The polls of a thread that keeps up give closer bounds than this, and the kernel does not. */
+  private static final long CLOSE_NANOS = 3 * PollingThread.PERIOD.toNanos() / 2;
 
-  /** A round that takes no longer puts a date out by less than the kernel's tick does. */
-  private static final long STALL_NANOS = Duration.ofMillis(2).toNanos();
+  /** So few fit any socket, and leave a client's machine together. */
+  private static final int FEW_BYTES = 16 << 10;
 
-  /** Linux opens a closed window only for several times as much. */
-  private static final int SMALL_READ_BYTES = 2048;
-
-  /** For how long no byte had come, at some time. */
-  record Quiet(long atNanos, long forNanos) {
-    private static final int MOST_TRIES = 4;
-
-    /**
-     * Asks again after a stall between the clock and the kernel, which would backdate the bytes.
-     */
-    static Quiet measure(Clock clock, Supplier<Duration> kernel) {
-      for (int tries = 1; ; tries++) {
-        var quiet = new Quiet(clock.nowNanos(), kernel.get().toNanos());
-        if (clock.nowNanos() - quiet.atNanos <= STALL_NANOS || tries == MOST_TRIES) {
-          return quiet;
-        }
-      }
-    }
-  }
+  private static final AtomicLong CONNECTIONS = new AtomicLong();
 
   private final Channel channel;
   private final RecvByteBufAllocator allocator;
-  private long cameNanos = Clock.SYSTEM.nowNanos();
-  private long roundNanos = cameNanos;
+  private final long connection = CONNECTIONS.incrementAndGet();
 
-  /** Whether this round has read the end of a request. */
-  private boolean pipelined;
+  /** No byte that is still unread came before. */
+  private long emptyNanos;
 
-  private boolean dated = true;
+  /** Since when the thread has been watching the socket, and has not read it. */
+  private long watchedNanos;
 
-  /** Whether the last request changed nothing, and the connection has been read ever since. */
-  private boolean expectsSearch;
+  private boolean paused;
+  private long bytesRead;
+  private long burstNanos;
+  private int burstRounds;
+  private long bytesBeforeBurst;
 
-  /** How long this round's bytes had waited, and those of earlier rounds since the last request. */
-  private long waitedNanos;
+  /** Whether the last read emptied the socket. */
+  private boolean drained = true;
 
-  private long heldNanos;
+  /** Whether the last bytes that were read ended a request. */
+  private boolean betweenRequests = true;
 
-  private DatedReads(Channel channel) {
+  /** Whether some of a request has been read, and when its burst began. */
+  private boolean inRequest;
+
+  private long requestNanos;
+
+  private DatedReads(Channel channel, boolean tls) {
     this.channel = channel;
     allocator = channel.config().getRecvByteBufAllocator();
+    emptyNanos = Acceptor.notBeforeNanos(channel);
+    watch();
+    // Until it is answered, nothing follows a greeting.
+    LastSegment greeting =
+        tls && watchedNanos - emptyNanos > CLOSE_NANOS ? LastSegment.of(channel) : null;
+    if (greeting != null && greeting.bytesReceived() <= FEW_BYTES) {
+      emptyNanos = Math.max(emptyNanos, greeting.earliestNanos());
+    }
   }
 
   /** Call it before the channel's first read. */
-  static DatedReads of(Channel channel) {
-    var reads = new DatedReads(channel);
+  static DatedReads of(Channel channel, boolean tls) {
+    var reads = new DatedReads(channel, tls);
     channel.config().setRecvByteBufAllocator(reads);
     return reads;
   }
 
-  /**
-   * That of a request whose head, or last byte, is read now. A date that is too early could get its
-   * write superseded by one that its client had seen, so it allows for bytes that came during the
-   * round.
-   */
+  /** Notes that a thread watches the socket from now on. */
+  void watch() {
+    watchedNanos = Clock.SYSTEM.nowNanos();
+  }
+
+  /** Notes that there are bytes of a request, and whether the socket is left unread meanwhile. */
+  void decoding(boolean pauses) {
+    if (paused && !pauses) {
+      watch();
+    }
+    paused = pauses;
+    betweenRequests = false;
+    if (!inRequest) {
+      inRequest = true;
+      requestNanos = burstNanos;
+    }
+  }
+
+  /** That of the request whose last byte has just been read. */
   Arrived arrived() {
-    date();
-    long doubtNanos = 0;
-    if (pipelined || Clock.SYSTEM.nowNanos() - roundNanos > STALL_NANOS) {
-      long quiet = quietFor().toNanos();
-      doubtNanos = Math.max(0, Clock.SYSTEM.nowNanos() - quiet - cameNanos);
+    return new Arrived(requestNanos, Clock.SYSTEM.nowNanos(), connection);
+  }
+
+  void requestEnded() {
+    inRequest = false;
+    betweenRequests = true;
+  }
+
+  /**
+   * Narrows the bounds of the last request, once a round of reads is over. The kernel dates only
+   * the last bytes that came. That is the request's own date if it is small, and nothing has
+   * followed.
+   */
+  Arrived narrowed(Arrived request) {
+    LastSegment last = request.widthNanos() > CLOSE_NANOS ? LastSegment.of(channel) : null;
+    if (last == null) {
+      return request;
     }
-    return new Arrived(cameNanos, heldNanos, doubtNanos);
+    boolean own =
+        betweenRequests
+            && last.bytesReceived() == bytesRead
+            && burstRounds == 1
+            && request.earliestNanos() == burstNanos
+            && bytesRead - bytesBeforeBurst <= FEW_BYTES;
+    long latest = Math.clamp(last.latestNanos(), request.earliestNanos(), request.latestNanos());
+    long earliest =
+        own
+            ? Math.clamp(last.earliestNanos(), request.earliestNanos(), latest)
+            : request.earliestNanos();
+    return new Arrived(earliest, latest, connection);
   }
 
-  /** Notes that the waits so far have held up no later request. */
-  void requestEnded(boolean readOnly) {
-    expectsSearch = readOnly;
-    heldNanos = 0;
-    waitedNanos = 0;
-    pipelined = true;
+  /**
+   * Call it once all that a round of reads has led to is sent, since its client may wait for that.
+   */
+  void roundEnded() {
+    watchedNanos =
+        betweenRequests ? Math.max(watchedNanos, thread().passNanos()) : Clock.SYSTEM.nowNanos();
   }
 
-  /** Notes that bytes are left waiting, which will be older than they then look. */
-  void paused() {
-    date();
-    expectsSearch = false;
+  private PollingThread thread() {
+    return (PollingThread) channel.eventLoop();
   }
 
-  private void date() {
-    if (dated) {
-      return;
+  private void beginRound() {
+    long polledNanos = thread().polledNanos();
+    boolean foundEmpty = !paused && polledNanos - watchedNanos > 0;
+    emptyNanos = foundEmpty ? polledNanos : emptyNanos;
+    boolean fellSilent = foundEmpty && polledNanos - watchedNanos > watchedNanos - burstNanos;
+    if ((betweenRequests && (drained || foundEmpty)) || fellSilent) {
+      burstNanos = emptyNanos;
+      burstRounds = 0;
+      bytesBeforeBurst = bytesRead;
     }
-    Quiet quiet = Quiet.measure(Clock.SYSTEM, this::quietFor);
-    roundNanos = quiet.atNanos();
-    long waited = quiet.forNanos();
-    boolean prompt = roundNanos - waited - (cameNanos + waitedNanos) < PROMPT_NANOS;
-    heldNanos = prompt ? heldNanos + waitedNanos : 0;
-    waitedNanos = pipelined ? 0 : waited;
-    cameNanos = roundNanos - waited;
-    dated = true;
+    burstRounds++;
   }
 
   @Override
   public Handle newHandle() {
     return new Dating((ExtendedHandle) allocator.newHandle());
-  }
-
-  private Duration quietFor() {
-    try {
-      return channel instanceof EpollSocketChannel socket
-          ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
-          : Duration.ZERO;
-    } catch (ChannelException closedMeanwhile) {
-      return Duration.ZERO;
-    }
   }
 
   private final class Dating extends DelegatingHandle implements ExtendedHandle {
@@ -142,33 +164,24 @@ final class DatedReads implements RecvByteBufAllocator {
 
     @Override
     public void reset(ChannelConfig config) {
-      pipelined = false;
-      dated = false;
-      if (!expectsSearch
-          || guess() > SMALL_READ_BYTES
-          || !((IoThread) channel.eventLoop()).keepsUp()) {
-        date();
-      }
-      expectsSearch = false;
+      beginRound();
       super.reset(config);
     }
 
     @Override
-    public boolean continueReading() {
-      return datedIf(super.continueReading());
+    public void lastBytesRead(int bytes) {
+      drained = bytes < attemptedBytesRead();
+      emptyNanos = drained ? thread().passNanos() : emptyNanos;
+      if (bytes > 0) {
+        bytesRead += bytes;
+        betweenRequests = false;
+      }
+      super.lastBytesRead(bytes);
     }
 
     @Override
     public boolean continueReading(UncheckedBooleanSupplier mayHaveMore) {
-      return datedIf(((ExtendedHandle) delegate()).continueReading(mayHaveMore));
-    }
-
-    /** The first read must be dated before any other, unless it ended a search and was the last. */
-    private boolean datedIf(boolean readsOn) {
-      if (readsOn || !expectsSearch) {
-        date();
-      }
-      return readsOn;
+      return ((ExtendedHandle) delegate()).continueReading(mayHaveMore);
     }
   }
 }

@@ -69,8 +69,8 @@ final class HttpExchange {
   private Key key = Key.NONE;
   private String client = "";
 
-  /** Only that of a request that changes something is exact. */
-  private Arrived arrived = new Arrived(Clock.SYSTEM.nowNanos(), 0);
+  /** Only that of a request that changes something is bounded. */
+  private Arrived arrived = Arrived.at(Clock.SYSTEM.nowNanos());
 
   private Phase phase = Phase.READING;
   private boolean keepAlive;
@@ -143,17 +143,17 @@ final class HttpExchange {
     }
   }
 
-  /** Takes the date of its head, once it has been admitted. */
-  void headCame(DatedReads reads) {
+  /** Takes its date, once its last byte has been read. */
+  void came(DatedReads reads) {
     if (!isReadOnly()) {
       arrived = reads.arrived();
     }
   }
 
-  /** Takes the date of the bytes that ended its body. */
-  void bodyCame(DatedReads reads) {
-    if (accepted != null && accepted.route().isStreamed()) {
-      arrived = arrived.lastingUntil(reads.arrived());
+  /** Takes a closer date, if it is its connection's last request and has yet to run. */
+  void cameLast(DatedReads reads) {
+    if (phase == Phase.READY && !isReadOnly()) {
+      arrived = reads.narrowed(arrived);
     }
   }
 

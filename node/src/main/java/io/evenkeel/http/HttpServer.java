@@ -136,7 +136,7 @@ public final class HttpServer implements AutoCloseable {
                 channel -> {
                   int seat = ioThreads.nextSeat();
                   return new ClientConnection(
-                      DatedReads.of(channel),
+                      DatedReads.of(channel, https != null),
                       table,
                       limits,
                       new Gate(credentials, String.valueOf(channel.remoteAddress())),
@@ -191,8 +191,7 @@ public final class HttpServer implements AutoCloseable {
   private static Channel bind(
       InetSocketAddress address, IoThreads ioThreads, ChannelInitializer<Channel> pipeline)
       throws IOException {
-    // A thread accepts about one connection in each pass, and a busy one makes few passes.
-    EventLoopGroup acceptor = Sockets.threads("http-accept", 1);
+    var acceptor = new Acceptor();
     ioThreads
         .terminationFuture()
         .addListener(_ -> acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS));
@@ -200,6 +199,7 @@ public final class HttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(acceptor, ioThreads)
             .channel(Sockets.serverChannel())
+            .handler(acceptor.dating())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)

@@ -4,7 +4,6 @@ import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Permit;
 import io.netty.channel.Channel;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -16,20 +15,17 @@ import java.util.function.BooleanSupplier;
  * does. So passes over the sockets are spaced out, in step with the requests in flight: a few
  * clients never wait, and many wait a little for much less CPU. See journal/router-cpu.md.
  */
-final class IoThread extends SingleThreadIoEventLoop {
+final class IoThread extends PollingThread {
   private static final long NANOS_PER_REQUEST = 25_000;
   private static final long MAX_GAP_NANOS = 2_000_000;
 
   /** Up to this many in flight, there is too little to gather. */
   private static final int LEAST_REQUESTS = 16;
 
-  private static final long PROMPT_PASSES_NANOS = 50_000_000;
-
   private final IoThreads group;
   private final IoStallWatch stalls = new IoStallWatch(Clock.SYSTEM);
   private int inFlight;
   private long lastPassNanos;
-  private long lastPollNanos;
 
   IoThread(IoThreads parent, Executor executor, IoHandlerFactory handlers) {
     super(parent, executor, handlers);
@@ -63,11 +59,6 @@ final class IoThread extends SingleThreadIoEventLoop {
     };
   }
 
-  /** Whether the bytes that it reads now came a moment ago, and have waited out no stall. */
-  boolean keepsUp() {
-    return System.nanoTime() - lastPollNanos < PROMPT_PASSES_NANOS;
-  }
-
   void requestStarted() {
     inFlight++;
   }
@@ -84,9 +75,9 @@ final class IoThread extends SingleThreadIoEventLoop {
       long gap = Math.min(MAX_GAP_NANOS, (requests - LEAST_REQUESTS) * NANOS_PER_REQUEST);
       LockSupport.parkNanos(lastPassNanos + gap - System.nanoTime());
     }
-    long pollNanos = System.nanoTime();
+
     int handled = super.runIo();
-    lastPollNanos = pollNanos;
+
     lastPassNanos = System.nanoTime();
     return handled;
   }

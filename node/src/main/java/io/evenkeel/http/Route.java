@@ -33,7 +33,7 @@ public final class Route {
   private final Role role;
   private Handler handler;
   private boolean dated;
-  private boolean streamed;
+
   private final List<Path> paths = new ArrayList<>();
   private final Set<String> params = new HashSet<>(COMMON_PARAMS);
   private int maxBodyBytes;
@@ -124,12 +124,6 @@ public final class Route {
     return this;
   }
 
-  /** Says that its body lists writes, which a client may go on making while it sends them. */
-  public Route streamed() {
-    streamed = true;
-    return this;
-  }
-
   /** Opens it to users with a {@link Scope}, whose requests go to this handler instead. */
   public Route scoped(Handler withinScope) {
     Handler plain = handler;
@@ -159,10 +153,6 @@ public final class Route {
     if (scope != null && !takesScopes) {
       throw scope.refusal("has a scope, and so may not use [" + name + "]");
     }
-  }
-
-  boolean isStreamed() {
-    return streamed;
   }
 
   /** If it changes anything and is not {@link #dated}, ends the permit of a stale request. */

@@ -42,12 +42,12 @@ public final class Intent {
 
   /** For a step of a restore. It gives way to no request so far, and none of those undoes it. */
   public static Intent ofNow(List<Wish> wishes) {
-    return new Intent(new Arrived(Platform.nanoTime(), 0), wishes);
+    return new Intent(Arrived.at(Platform.nanoTime()), wishes);
   }
 
   /** For a change that the cluster makes itself, or that no other can undo. */
   public static Intent none() {
-    return new Intent(0, new Arrived(0, 0), List.of(), false);
+    return new Intent(0, Arrived.at(0), List.of(), false);
   }
 
   /** Too many give way to one for each of their parents, which contradicts all that they do. */
@@ -98,8 +98,8 @@ public final class Intent {
     return new Command.NoteIntent(
         request,
         wishes,
-        nowNanos - arrived.nanos() - arrived.doubtNanos(),
-        arrived.heldNanos() + arrived.doubtNanos(),
+        nowNanos - arrived.latestNanos(),
+        arrived.widthNanos(),
         lateTries >= MOST_RETRIES,
         onlyAsks);
   }

@@ -24,7 +24,8 @@ public sealed interface ClientMessage extends Message.OfListings {
    * @param depth that of the range which its router took the group to have
    * @param numbers one for each write, which its router gives to no other
    * @param ops the writes. On the wire it may leave out the first, if the leader has kept them
-   * @param settled in a part with no writes, the ids whose earlier writes it settles
+   * @param settled in a part with no writes, the ids whose earlier writes it settles. Only a router
+   *     of feature level 17 names any
    * @param settler the arrival of the request that settles them, if it has one
    * @param bulk whether the whole request has many writes
    * @param original the request whose receipt answers it: its own, unless it asks one half of a
@@ -249,8 +250,8 @@ public sealed interface ClientMessage extends Message.OfListings {
      */
     OVERTAKEN,
     /**
-     * The outcome depends on when its request came, and the router's reading of the leader's clock
-     * was too old to tell. The reply brings a new one.
+     * The leader knows too little of when it was sent, as after a long silence or a stall. The
+     * reply brings the router a new reading of the leader's clock.
      */
     VAGUE;
 

@@ -44,8 +44,8 @@ public sealed interface Condition {
   record IfSeqNo(long seqNo, long term) implements Condition {}
 
   /**
-   * An update has found its fields as it wants them in that version. Its write stores only stamps,
-   * and counts as having set those fields.
+   * An update has ended without a change, as with a noop or a 404, by what it found in that
+   * version. Its write stores only stamps. {@link WriteOp#NO_LISTING} stands for none.
    */
   @Since(Unchanged.LEVEL)
   record Unchanged(IfSeqNo version) implements Condition {

@@ -39,25 +39,11 @@ public interface DocumentClient {
   }
 
   /**
-   * Settles every write to these ids whose outcome is unknown to its client: reads that follow see
-   * it, or it is never applied.
-   *
-   * @param idsByGroup an empty list stands for all the group's ids, in every index
-   * @param arrival that of a request that found the listed ids unchanged, which is logged in their
-   *     stamps, and names the fields that it concerns. With none, nothing is logged
-   * @return why, for each of those groups that did not
-   */
-  CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
-      long indexId,
-      Map<Integer, List<String>> idsByGroup,
-      WriteOp.@Nullable Arrival arrival,
-      Permit permit);
-
-  /**
-   * {@linkplain #settle Settles} every id of every index, and logs nothing. By group, or for one
-   * that is split off later by the group that it came from, it gives when the request came and the
-   * last entry was logged. Any listing's stamps can be compared with those for as long as the
-   * request runs, whoever leads. It fails with the error of a group that did not.
+   * Settles every write whose outcome is unknown to its client, in every index: reads that follow
+   * see it, or it is never applied. It logs nothing. By group, or for one that is split off later
+   * by the group that it came from, it gives when the request came and the last entry was logged.
+   * Any listing's stamps can be compared with those for as long as the request runs, whoever leads.
+   * It fails with the error of a group that did not.
    *
    * @param deleting the query of a delete, which no earlier write to that index is then to undo
    */

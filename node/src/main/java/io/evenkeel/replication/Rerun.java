@@ -126,7 +126,7 @@ public record Rerun(
       Fields declared = op.fields();
       if (!edit.op().equals("index")
           || declared == null
-          || !declared.includes(Fields.touched(edit.touched(), declared.family()))
+          || !declared.includes(Fields.of(edit.touched(), false, null))
           // Only a scoped user's write has a basis. It could choose a name for its hash.
           || (op.basis() != null && !rerun.covers(edit.touched()))) {
         return op;

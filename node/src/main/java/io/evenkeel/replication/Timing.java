@@ -75,11 +75,11 @@ public final class Timing {
   /** How long a part that was overtaken keeps its place, unless its router sends it again. */
   public static final long PLACE_KEPT = 500 * MILLI;
 
-  /** The kernel dates a request's arrival by its ticks. Closer ones count as simultaneous. */
-  public static final long ARRIVAL_TICK = 10 * MILLI;
+  /** Requests that reach their routers within this time count as simultaneous. */
+  public static final long WINDOW = 10 * MILLI;
 
-  /** Writes that came further apart are never reversed, however uncertain their dates are. */
-  public static final long VAGUEST = 250 * MILLI;
+  /** A slow link or drifting clocks widen that window between two routers, to this at most. */
+  public static final long WIDEST_WINDOW = 250 * MILLI;
 
   /** How long past its expiry an attempt can still be told from a repeat, and so be declined. */
   public static final long ATTEMPT_MEMORY = 20 * SECOND;

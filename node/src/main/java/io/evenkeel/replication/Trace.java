@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Stamps;
+import io.evenkeel.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param position that of its entry
  * @param before the id's stamps that it found
  * @param after those that it left
- * @param fields null if it concerned the whole listing
- * @param plain whether what it left there owes nothing to what it found
- * @param creates whether it is an update that found no listing
+ * @param fields null unless it is an update
+ * @param plain whether it replaced or deleted the listing, whatever it found
+ * @param last whether no later request had dealt with the id
  */
 public record Trace(
     long position,
@@ -23,7 +24,7 @@ public record Trace(
     Stamps after,
     @Nullable Fields fields,
     boolean plain,
-    boolean creates,
+    @Tag("creates") boolean last,
     Asked asked) {
   public static final int LEVEL = 17;
 

@@ -3,8 +3,6 @@ package io.evenkeel.replication;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.Stamps;
-import java.util.Arrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** OpenSearch's rules for versions, and its words for a conflict. */
@@ -29,7 +27,8 @@ public final class Versions {
     return switch (op.condition()) {
       case Condition.None _ -> canRise(stored);
       case Condition.IfSeqNo version -> isAt(version, stored);
-      case Condition.Unchanged(Condition.IfSeqNo version) -> isAt(version, stored);
+      case Condition.Unchanged(Condition.IfSeqNo version) ->
+          version.equals(WriteOp.NO_LISTING) ? !exists(stored) : isAt(version, stored);
       case Condition.NoIndex _ -> false;
       case Condition.Untouched(Condition.IfSeqNo version, Stamps stamps) ->
           stored != null && stored.stamps().equals(stamps) && isAt(version, stored);
@@ -42,7 +41,7 @@ public final class Versions {
     };
   }
 
-  private static boolean hasBasis(WriteOp op, Receipt.Item stored) {
+  static boolean hasBasis(WriteOp op, Receipt.Item stored) {
     return op.basis() == null
         || op.basis()
             .equals(
@@ -71,26 +70,12 @@ public final class Versions {
 
   /** The same by an id's stamps. */
   public static boolean isTouchedSince(Stamps start, Stamps stamps) {
-    boolean sameRouter = start.router() != 0 && stamps.router() == start.router();
-    return stamps.loggedAfter(start)
-        || stamps.nanosAskedAfter(start) > (sameRouter ? Timing.ARRIVAL_TICK : Timing.VAGUEST)
-        || stamps.askedAt() - start.writtenAt() > Timing.ARRIVAL_TICK;
+    return stamps.loggedAfter(start) || stamps.nanosAskedAfter(start) > Timing.WINDOW;
   }
 
   /** Whether its last write or noop may have been acknowledged before that request came. */
   public static boolean mayPrecede(Stamps start, Listing listing) {
     return !listing.stamps().loggedAfter(start) && listing.stamps().loggedAt() <= start.writtenAt();
-  }
-
-  /**
-   * Whether a request that surely came after that one has dealt with the listing. An earlier task
-   * can seem later, by the drift over the time for which it has run.
-   */
-  public static boolean isAskedSince(Stamps start, Listing listing) {
-    Stamps stamps = listing.stamps();
-    return !mayPrecede(start, listing)
-        && stamps.nanosAskedAfter(start)
-            > Timing.VAGUEST + Timing.drift(Math.abs(stamps.loggedAt() - start.askedAt()));
   }
 
   /**
@@ -101,8 +86,7 @@ public final class Versions {
     if (start.router() != 0 && stamps.router() == start.router()) {
       return stamps.routerNanos() - start.routerNanos() < 0;
     }
-    long drift = Timing.drift(Math.abs(stamps.loggedAt() - stamps.askedAt()));
-    return stamps.epoch() == start.epoch() && stamps.askedAt() + drift < start.askedAt();
+    return stamps.epoch() == start.epoch() && stamps.askedAt() < start.askedAt();
   }
 
   /** Whether the listing's id was surely new after that request came. */
@@ -145,18 +129,6 @@ public final class Versions {
     return new Receipt.Item(fate, stored.version(), NO_SEQ_NO, stored.term());
   }
 
-  /**
-   * The fate of a late update, of whose fields later ones may have set some. Its last two numbers
-   * have a bit for each of those.
-   */
-  public static Receipt.Item partlySuperseded(Fields own, Fields later) {
-    BitSet shared = own.sharedWith(later, 2 * Long.SIZE);
-    long[] bits = Arrays.copyOf(shared.toLongArray(), 2);
-    return shared.isEmpty()
-        ? Receipt.Item.LATE
-        : new Receipt.Item(Receipt.Fate.DEFERRED, Receipt.Item.LATE.version(), bits[0], bits[1]);
-  }
-
   private static WriteResult passedOver(WriteOp op, Receipt.Item item) {
     if (item.equals(Receipt.Item.MEMORY_FULL)) {
       return WriteErrors.MEMORY_FULL;
@@ -164,19 +136,17 @@ public final class Versions {
     if (item.version() != Receipt.Item.LATE.version()) {
       return item.equals(Receipt.Item.DISK_FULL) ? WriteErrors.DISK_FULL : WriteErrors.DEFERRED;
     }
-    if (op.start() != null) {
-      // A task would be as late if it tried again.
-      return versionConflict(op, "a later request may have written or deleted the document");
-    }
-    Fields fields = op.fields();
-    BitSet superseded = BitSet.valueOf(new long[] {item.seqNo(), item.term()});
-    return fields == null || superseded.isEmpty()
+    // A task would be as late if it tried again.
+    return op.start() == null
         ? WriteErrors.LATE
-        : new WriteResult.PartlySuperseded(fields.at(superseded));
+        : versionConflict(op, "a later request may have written or deleted the document");
   }
 
   /** What to tell the client of a write that was logged. */
   public static WriteResult result(WriteOp op, Receipt.Item item, int copies) {
+    if (item.fate() == Receipt.Fate.CONFLICT_ABSENT && op.findsNoListing()) {
+      return written(WriteResult.Effect.NOT_FOUND, item, copies);
+    }
     return switch (item.fate()) {
       case CREATED -> written(WriteResult.Effect.CREATED, item, copies);
       case UPDATED -> written(WriteResult.Effect.UPDATED, item, copies);

@@ -6,7 +6,6 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Stamps;
 import io.evenkeel.wire.Since;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,18 +41,18 @@ public record WriteOp(
   public static final Condition.IfSeqNo NO_LISTING = new Condition.IfSeqNo(-1, -1);
 
   /**
-   * When a write's request reached its router, by that router's clock.
+   * When a write's request reached its router, by that router's clock: see {@link Arrived}.
    *
+   * @param nanos its latest time, but for {@code doubtNanos}
    * @param yields whether it must not replace what a later request wrote
-   * @param heldNanos see {@link Arrived}
-   * @param yieldsIfHeldUp only for feature level 16, whose routers say with it alone that an update
-   *     with retries yields
-   * @param waited unused, but part of the layout of feature level 16
-   * @param doubtNanos see {@link Arrived}. It is unknown at feature level 16, so nothing is
-   *     superseded there
-   * @param fields those that it sets, if the write comes from an update
+   * @param heldNanos how long before {@code nanos} it came at the earliest
+   * @param yieldsIfHeldUp unused, but part of the layout of feature level 17, as is {@code waited}
+   * @param doubtNanos only routers of that level give it. Without it, its leaders supersede nothing
+   * @param fields null unless the write comes from an update
    * @param start that of a task in the id's group: see {@link DocumentClient#settleAll}. A date
    *     grows vague over hours, so a task's write gives way by this instead
+   * @param connection null if the times may be estimates, so that nothing is superseded by them
+   * @param retries whether its router starts again after a conflict, or null if that is unknown
    */
   public record Arrival(
       long nanos,
@@ -63,41 +62,49 @@ public record WriteOp(
       @Since(16) Boolean waited,
       @Since(17) @Nullable Long doubtNanos,
       @Since(17) @Nullable Fields fields,
-      @Since(17) @Nullable Stamps start) {
+      @Since(17) @Nullable Stamps start,
+      @Since(Asked.LEVEL) @Nullable Long connection,
+      @Since(Asked.LEVEL) @Nullable Boolean retries) {
     public Arrival {
-      yieldsIfHeldUp = Objects.requireNonNullElse(yieldsIfHeldUp, yields);
-      waited = Boolean.TRUE.equals(waited);
-      yields |= yieldsIfHeldUp;
-    }
-
-    public Arrival(long nanos, boolean yields, long heldNanos) {
-      this(nanos, yields, heldNanos, yields, false, 0L, null, null);
+      yieldsIfHeldUp = yields;
+      waited = false;
     }
 
     public Arrival(long nanos, boolean yields) {
-      this(nanos, yields, 0);
+      this(Arrived.at(nanos), yields, null, null, false);
+    }
+
+    private Arrival(
+        Arrived request,
+        boolean yields,
+        @Nullable Fields fields,
+        @Nullable Stamps start,
+        boolean retries) {
+      this(
+          request.latestNanos(),
+          yields,
+          request.widthNanos(),
+          yields,
+          false,
+          null,
+          fields,
+          start,
+          request.connection(),
+          retries);
     }
 
     public static Arrival of(Arrived request, boolean yields) {
-      return new Arrival(
-          request.nanos(),
-          yields,
-          request.heldNanos(),
-          yields,
-          false,
-          request.doubtNanos(),
-          null,
-          null);
+      return new Arrival(request, yields, null, null, false);
     }
 
-    /** That of the request's update of those fields. */
-    public Arrival setting(Fields updated) {
-      return new Arrival(nanos, yields, heldNanos, yields, false, doubtNanos, updated, start);
+    /** That of a write which its router has made from a listing that it read. */
+    public Arrival afterReading(@Nullable Fields updated, boolean startsAgain) {
+      return new Arrival(request(), yields, updated, start, startsAgain);
     }
 
     /** That of a task's write to a group in which it has that start. */
     public Arrival startedAt(Stamps inGroup) {
-      return new Arrival(nanos, yields, heldNanos, yields, false, doubtNanos, fields, inGroup);
+      return new Arrival(request(), yields, fields, inGroup, false);
     }
 
     /** Whether a later request can be in its way. */
@@ -106,17 +113,20 @@ public record WriteOp(
     }
 
     public Arrived request() {
-      return new Arrived(nanos, heldNanos, Objects.requireNonNull(doubtNanos));
+      return new Arrived(earliestNanos(), latestNanos(), connection == null ? 0 : connection);
     }
 
-    /** When its client may have made it, if the router kept that waiting. */
     public long earliestNanos() {
       return nanos - heldNanos;
+    }
+
+    public long latestNanos() {
+      return doubtNanos == null ? nanos : nanos + doubtNanos;
     }
   }
 
   /** Names one request's writes to one id. */
-  public record Chain(long indexId, String id, long arrivedNanos) {}
+  public record Chain(long indexId, String id, @Nullable Arrived request) {}
 
   /** What the write does. */
   public enum Kind {
@@ -167,7 +177,7 @@ public record WriteOp(
         || condition instanceof Condition.NoIndex;
   }
 
-  /** Those that it sets, or null if it writes or deletes the whole listing. */
+  /** Null unless it comes from an update. */
   public @Nullable Fields fields() {
     return arrival == null ? null : arrival.fields();
   }
@@ -177,14 +187,44 @@ public record WriteOp(
     return arrival == null ? null : arrival.start();
   }
 
-  /** Whether it is a script's write or noop. Only those have a family. */
-  public boolean isScripted() {
-    Fields fields = fields();
-    return fields != null && fields.family() != 0;
+  /** Whether it replaces or deletes the whole listing, and depends on nothing that is stored. */
+  public boolean isPlain() {
+    return kind != Kind.CREATE
+        && condition instanceof Condition.None
+        && basis == null
+        && fields() == null;
+  }
+
+  /** Whether it is a reindex's copy, and no external version orders it. */
+  public boolean isCopy() {
+    return start() != null && condition instanceof Condition.None;
+  }
+
+  /** Whether it stands for an update that has ended because there is no listing. */
+  public boolean findsNoListing() {
+    return condition instanceof Condition.Unchanged(IfSeqNo version) && version.equals(NO_LISTING);
+  }
+
+  /** Whether its router may start again after a conflict. */
+  public boolean retries() {
+    return arrival != null && Boolean.TRUE.equals(arrival.retries());
+  }
+
+  /** Whether its client, unless that is a task, is known to be told of a conflict with this. */
+  public boolean reportsConflictWith(@Nullable Listing stored) {
+    return arrival != null
+        && arrival.yields()
+        && arrival.retries() != null
+        && !retriesAfter(stored);
+  }
+
+  /** Whether its router starts again on finding this. One that is no update does so for a basis. */
+  public boolean retriesAfter(@Nullable Listing stored) {
+    return retries() && (fields() != null || !Versions.hasBasis(this, Versions.conflict(stored)));
   }
 
   public Chain chain() {
-    return new Chain(indexId, id, arrival == null ? 0 : arrival.nanos());
+    return new Chain(indexId, id, arrival == null ? null : arrival.request());
   }
 
   /** About what it takes in a message, or in memory. */

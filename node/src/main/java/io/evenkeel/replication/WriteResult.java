@@ -4,6 +4,10 @@ import io.evenkeel.runtime.ApiException;
 
 /** What became of one write. */
 public sealed interface WriteResult {
+  default boolean isConflict() {
+    return this instanceof Failed failed && failed.status() == 409;
+  }
+
   /**
    * The write is acknowledged.
    *
@@ -32,9 +36,6 @@ public sealed interface WriteResult {
       return new ApiException(status, type, reason);
     }
   }
-
-  /** An update was not applied, and is to be made again without the fields that later ones set. */
-  record PartlySuperseded(Fields fields) implements WriteResult {}
 
   /** OpenSearch's {@code result}. */
   enum Effect {

@@ -29,27 +29,29 @@ public record Refresher(
   }
 
   /**
-   * Makes every earlier write searchable, or sure never to be applied. Blocks, and throws if it
+   * Makes every earlier write committed, or sure never to be applied. Blocks, and throws if it
    * cannot. Returns the request's {@linkplain DocumentClient#settleAll start} in each group.
    *
    * @param deletes none unless the request is a delete by query
    */
-  public Map<Integer, Stamps> showEarlierWrites(
+  public Map<Integer, Stamps> settleEarlierWrites(
       List<OpenIndex> indexes, List<Delete> deletes, WriteOp.Arrival arrival, Permit permit) {
-    Map<Integer, Stamps> starts =
-        deletes.isEmpty()
-            ? documents.settleAll(indexes.getFirst().id(), arrival, null, permit).join()
-            : deletes.stream()
-                .map(each -> documents.settleAll(each.indexId, arrival, each.query, permit).join())
-                .toList()
-                .getFirst();
+    return deletes.isEmpty()
+        ? documents.settleAll(indexes.getFirst().id(), arrival, null, permit).join()
+        : deletes.stream()
+            .map(each -> documents.settleAll(each.indexId, arrival, each.query, permit).join())
+            .toList()
+            .getFirst();
+  }
+
+  /** Makes those searchable. Blocks, and throws if it cannot. */
+  public void showEarlierWrites(List<OpenIndex> indexes) {
     List<String> missing =
         documents.refreshAll(indexes.stream().map(OpenIndex::name).toList()).join();
     if (!missing.isEmpty()) {
       throw ApiException.unanswered(
           missing + " did not confirm that earlier writes are searchable");
     }
-    return starts;
   }
 
   private CompletableFuture<Shards> finish(CompletableFuture<List<String>> missing) {

@@ -101,7 +101,7 @@ final class Contact {
    * socket. Its names may have come to mean other things, and a proxy may be hiding its close.
    */
   boolean hasHeld(Arrived request) {
-    long dueNanos = request.nanos() - request.heldNanos() + GAP.toNanos();
+    long dueNanos = request.earliestNanos() + GAP.toNanos();
     long lastHeard = heardNanos;
     long now = clock.nowNanos();
     long lastInGap = now - lastHeard >= GAP.toNanos() ? now : gapNanos;

@@ -1,20 +1,20 @@
 package io.evenkeel.runtime;
 
 /**
- * When a request reached a node's machine, by that node's clock.
+ * When a request reached a node's machine, by that node's clock. Both times are bounds, so whatever
+ * is unknown moves them apart.
  *
- * @param heldNanos how much earlier it may have been made, since the node kept its sender waiting,
- *     as for a TLS handshake
- * @param doubtNanos how much later some of it may have been made, since more bytes came while it
- *     was read
+ * @param earliestNanos none of it had come before, or would have but for this node
+ * @param latestNanos all of it had come by then
+ * @param connection the writes that share one, other than 0, run in the order in which they came
  */
-public record Arrived(long nanos, long heldNanos, long doubtNanos) {
-  public Arrived(long nanos, long heldNanos) {
-    this(nanos, heldNanos, 0);
+public record Arrived(long earliestNanos, long latestNanos, long connection) {
+  /** That of a request which the node makes itself at that time. */
+  public static Arrived at(long nanos) {
+    return new Arrived(nanos, nanos, 0);
   }
 
-  /** That of a request whose client may have gone on making it until those bytes came. */
-  public Arrived lastingUntil(Arrived end) {
-    return new Arrived(nanos, heldNanos, Math.max(doubtNanos, end.nanos + end.doubtNanos - nanos));
+  public long widthNanos() {
+    return latestNanos - earliestNanos;
   }
 }

@@ -1,7 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.rest.RawJson;
-import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import java.io.ByteArrayOutputStream;
@@ -58,7 +58,9 @@ abstract class EchoingServer {
             Route.immediate("busy", Role.READ, EchoingServer::busy).on("GET", "/_busy/{mark}"),
             Route.probe("ready", "/_ready", () -> !departure.hasBegun()),
             Route.of("permit", Role.WRITE, this::holdPermit).on("POST", "/_permit"),
-            Route.immediate("age", Role.WRITE, EchoingServer::ageMillis).on("POST", "/_age"),
+            Route.immediate("bounds", Role.WRITE, EchoingServer::bounds)
+                .on("POST", "/_bounds")
+                .body(1 << 20),
             Route.immediate("stall", Role.READ, this::stall).on("GET", "/_stall"),
             Route.of("slow_read", Role.READ, _ -> hold()).on("GET", "/_slow"),
             Route.of("slow_write", Role.WRITE, _ -> hold()).on("POST", "/_slow").body(LIMIT),
@@ -91,9 +93,9 @@ abstract class EchoingServer {
         200, request.params().require("mark") + " " + Thread.currentThread().getName());
   }
 
-  private static RestResponse ageMillis(RestRequest request) {
-    long nanos = Clock.SYSTEM.nowNanos() - request.arrived().nanos();
-    return RestResponse.text(200, Long.toString(nanos / 1_000_000));
+  private static RestResponse bounds(RestRequest request) {
+    Arrived came = request.arrived();
+    return RestResponse.text(200, came.earliestNanos() + " " + came.latestNanos());
   }
 
   /** Holds up the thread that serves the connection until the test lets it go on. */

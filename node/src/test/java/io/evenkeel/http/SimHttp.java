@@ -38,6 +38,7 @@ public final class SimHttp {
   private final List<Route> all;
   private final SimThreads threads;
   private final RouteTable routes;
+  private long connections;
   private final MemoryBudget memory;
   private final IoStallWatch stalls;
 
@@ -63,7 +64,7 @@ public final class SimHttp {
    * The request reaches the machine now, as its close does later. A paused router reads it late.
    */
   public void send(Call call, BooleanSupplier closed, Consumer<Answer> then) {
-    var arrived = new Arrived(threads.nowNanos(), 0);
+    var arrived = new Arrived(threads.nowNanos(), threads.nowNanos(), ++connections);
     threads.execute(() -> read(call, arrived, permit(closed), then));
   }
 

@@ -102,12 +102,12 @@ class BusyIdTest {
             .toList();
     rig.run(1);
     routers.forEach(router -> rig.await(router.write(List.of(rig.op("claiming", "first")))));
-    var cameAtMillis = new TreeMap<Long, Long>();
+    var cameByVersion = new TreeMap<Long, Long>();
 
     for (int n = 0; n < 3_000; n++) {
       DocumentClient router = routers.get(rig.world.random().nextInt(routerCount));
       long waitedNanos = rig.world.random().nextLong(60 * Timing.MILLI);
-      long millis = (rig.world.nowNanos() - waitedNanos) / Timing.MILLI;
+      long cameNanos = rig.world.nowNanos() - waitedNanos;
       var request = new WriteOp.Arrival(rig.nowNanos(router) - waitedNanos, true);
       router
           .write(List.of(rig.op("claiming", "v" + n).arrived(request)))
@@ -115,20 +115,21 @@ class BusyIdTest {
               results -> {
                 if (results.getFirst() instanceof WriteResult.Written done
                     && done.effect() != WriteResult.Effect.NOOP) {
-                  cameAtMillis.put(done.version(), millis);
+                  cameByVersion.put(done.version(), cameNanos);
                 }
               });
       rig.run(0.001);
     }
     rig.run(1);
 
-    List<Long> inOrder = List.copyOf(cameAtMillis.values());
-    assertThat(
-            IntStream.range(1, inOrder.size()).mapToLong(i -> inOrder.get(i - 1) - inOrder.get(i)))
-        .as("ms by which each came before the version that it replaced")
-        .hasSizeGreaterThan(200)
-        .filteredOn(each -> each > 13)
-        .isEmpty();
+    assertThat(cameByVersion).hasSizeGreaterThan(200);
+    long latestNanos = 0;
+    for (long cameNanos : cameByVersion.values()) {
+      latestNanos = Math.max(latestNanos, cameNanos);
+      assertThat(latestNanos - cameNanos)
+          .as("by how much it came before an earlier version")
+          .isLessThanOrEqualTo(Timing.WINDOW);
+    }
   }
 
   @Test

@@ -4,12 +4,13 @@ import static io.evenkeel.replication.Rig.status;
 import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.http.Errors;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,10 +102,11 @@ class GivenUpWritesTest {
   void anAttemptOnItsWayDoesNotFollowTheSettlingOfItsId(@Nullable String settled, String left) {
     var edit = delayedEdit();
     client = Permit.State.ENDED;
-    List<String> ids = settled == null ? List.of() : List.of(settled);
-    assertThat(
-            rig.await(rig.otherRouter.settle(rig.indexId(), Map.of(0, ids), null, Permit.ALWAYS)))
-        .isEmpty();
+    if (settled == null) {
+      rig.await(rig.settleAll(rig.otherRouter));
+    } else {
+      rig.findUnchanged(rig.otherRouter, List.of(settled));
+    }
 
     rig.await(edit);
     assertThat(rig.get("a")).isEqualTo(left);
@@ -152,7 +154,7 @@ class GivenUpWritesTest {
       if (step % 20 == 0) {
         holdWrites(Duration.ofMillis(200));
       }
-      var _ = rig.otherRouter.settle(rig.indexId(), Map.of(0, List.of()), null, Permit.ALWAYS);
+      var _ = rig.settleAll(rig.otherRouter);
       rig.run(0.01);
     }
 
@@ -188,7 +190,7 @@ class GivenUpWritesTest {
     List.of(rig.follower(0), rig.follower(1)).forEach(id -> rig.server(id).node().pause());
     assertThat(status(rig.await(edit()))).isEqualTo(500);
 
-    assertThat(settle().get(0).status()).isEqualTo(503);
+    assertThat(settle()).hasValue(503);
     List.of(rig.follower(0), rig.follower(1)).forEach(id -> rig.server(id).node().resume());
     rig.settle();
     assertThat(settle()).isEmpty();
@@ -230,7 +232,14 @@ class GivenUpWritesTest {
     rig.drop(WriteAttempt.class, rig.leader());
   }
 
-  private Map<Integer, WriteResult.Failed> settle() {
-    return rig.await(rig.router.settle(rig.indexId(), Map.of(0, List.of()), null, Permit.ALWAYS));
+  /** Gives the status of a failure, if there is one. */
+  private OptionalInt settle() {
+    return rig.await(
+        rig.settleAll(rig.router)
+            .handle(
+                (_, failure) ->
+                    failure == null
+                        ? OptionalInt.empty()
+                        : OptionalInt.of(Errors.explain(failure).status())));
   }
 }

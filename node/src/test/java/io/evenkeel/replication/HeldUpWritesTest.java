@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,13 +93,13 @@ class HeldUpWritesTest {
     written(rig.await(rig.router.write(recent)).getFirst());
   }
 
-  /** The group's clock loses the time for which it was down, so both ids look newer. */
+  /** Whether an edit of another id is applied is a known bug: see {@link NeedlessRefusalsTest}. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRestartOfAllMembersForgetsNoLaterRequestAndRefusesNoOtherId(boolean noop) {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aRestartOfAllMembersForgetsNoLaterRequest(boolean deletes, boolean noop) {
     rig.run(60);
-    // Deletes, since a listing might undo a delete by query that the members have forgotten.
-    List<WriteOp> deletes = Stream.of("a", "b").map(id -> arrived(rig.router, delete(id))).toList();
+    WriteOp late = arrived(rig.router, deletes ? delete("a") : rig.op("a", "edited"));
+    WriteOp untouched = arrived(rig.router, delete("b"));
     rig.run(0.3);
     if (noop) {
       settle(List.of("a"));
@@ -108,24 +108,13 @@ class HeldUpWritesTest {
     }
     rig.restartAll(5);
 
-    assertThat(rig.await(rig.router.write(deletes)).getFirst()).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.write(late)).isEqualTo(WriteErrors.LATE);
+    written(rig.write(untouched));
     assertThat(Stream.of("a", "b").map(rig::get)).containsExactly("first", "absent");
   }
 
   @Test
-  void anEditThatSpansSuchARestartUndoesNothingAndIsNotSuperseded() {
-    rig.run(60);
-    List<WriteOp> edits = arrivedEdits();
-    rig.run(0.3);
-    written(write(rig.otherRouter, rig.op("a", "newer")));
-    rig.restartAll(5);
-
-    assertThat(rig.await(rig.router.write(edits))).containsOnly(WriteErrors.LATE);
-    assertThat(Stream.of("a", "b").map(rig::get)).containsExactly("newer", "first");
-  }
-
-  @Test
-  void norAListingThatCameOnceTheyHadStarted() {
+  void itRefusesNoListingThatCameOnceTheyHadStarted() {
     List.of(0, 1, 2).forEach(rig::losePower);
     rig.run(1);
     List.of(0, 1).forEach(rig::start);
@@ -181,7 +170,8 @@ class HeldUpWritesTest {
 
     List<WriteResult> results = rig.await(rig.router.write(bulk));
 
-    List.of(results.getFirst(), results.get(between + 1)).forEach(Rig::superseded);
+    superseded(results.getFirst());
+    assertThat(results.get(between + 1)).isEqualTo(WriteErrors.LATE);
     assertThat(Stream.of("a", "b").map(rig::get)).containsExactly("newer", "edited");
   }
 
@@ -203,7 +193,8 @@ class HeldUpWritesTest {
     rig.run(5);
     WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
     rig.run(1);
-    var request = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), true, 4 * Timing.SECOND);
+    long now = rig.nowNanos(rig.otherRouter);
+    var request = WriteOp.Arrival.of(new Arrived(now - 4 * Timing.SECOND, now, 1), true);
     written(rig.await(rig.otherRouter.write(List.of(delete("a").arrived(request)))).getFirst());
 
     assertThat(rig.write(edit)).isEqualTo(WriteErrors.LATE);
@@ -245,7 +236,7 @@ class HeldUpWritesTest {
     }
     var results = rig.await(rig.router.write(together ? List.of(merge, delete) : List.of(delete)));
 
-    superseded(results.getLast());
+    assertThat(results.getLast()).isEqualTo(WriteErrors.LATE);
     assertThat(rig.get("a")).isEqualTo("merged");
   }
 
@@ -261,7 +252,7 @@ class HeldUpWritesTest {
     rig.world.holdBulk(new Address("router-0", 1), Duration.ofMillis(800));
     written(rig.write(merge));
 
-    superseded(rig.write(delete));
+    assertThat(rig.write(delete)).isEqualTo(WriteErrors.LATE);
     assertThat(rig.get("a")).isEqualTo("merged");
   }
 
@@ -338,7 +329,7 @@ class HeldUpWritesTest {
     List<WriteOp> edits = arrivedEdits();
     rig.run(1);
     var own = edits.getFirst().arrival();
-    rig.await(rig.router.settle(rig.indexId(), Map.of(0, List.of("a")), own, Permit.ALWAYS));
+    written(rig.write(rig.noop("a", own)));
     settle(List.of("c"));
     rig.kill(rig.leader());
 
@@ -415,14 +406,7 @@ class HeldUpWritesTest {
       rig.heal();
     }
 
-    for (WriteResult reply : List.of(rig.await(result), rig.write(update))) {
-      if (fault.equals("long wait")) {
-        // The clocks may have drifted by more than lay between the two.
-        assertThat(reply).isEqualTo(WriteErrors.LATE);
-      } else {
-        superseded(reply);
-      }
-    }
+    assertThat(List.of(rig.await(result), rig.write(update))).containsOnly(WriteErrors.LATE);
     assertThat(rig.get("a")).isEqualTo("newer");
     written(rig.write(rig.update("a", "sent again", "{'pay': 1}", now(rig.router))));
   }
@@ -544,9 +528,7 @@ class HeldUpWritesTest {
   }
 
   private void settle(List<String> ids) {
-    var now = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
-    assertThat(rig.await(rig.otherRouter.settle(rig.indexId(), Map.of(0, ids), now, Permit.ALWAYS)))
-        .isEmpty();
+    rig.findUnchanged(rig.otherRouter, ids);
   }
 
   private List<WriteOp> arrivedEdits() {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 /** Slow writes that a leader refuses, though it could take them and undo nothing. */
 class NeedlessRefusalsTest {
   private static final String BUG = "new-leader-refuses-late-writes";
+  private static final String SLOW = "{\"title\":\"slow\"}";
   private static final String REPLY = "the slow write's reply";
 
   private final Rig rig = new Rig();
@@ -31,30 +32,32 @@ class NeedlessRefusalsTest {
   void oneThatNoRequestHasPassedOutlastsARestartOfAllMembers() {
     rig.restartAll(5);
 
-    assertItIsAcknowledged();
+    assertItIsAcknowledged("first", SLOW);
   }
 
   @Test
   @KnownBug(value = BUG, failsAt = REPLY)
   void anIndexGoesBeforeALaterUpdate() {
-    written(other(rig.update("a", "paid", "{'pay': 1}", now(rig.otherRouter))));
+    written(other(rig.update("a", "{\"pay\":1}", "{'pay': 1}", now(rig.otherRouter))));
 
-    assertItIsAcknowledged();
+    assertItIsAcknowledged("{\"pay\":1}", "{\"title\":\"slow\",\"pay\":1}");
   }
 
   @Test
-  @KnownBug(value = BUG, failsAt = REPLY)
   void oneThatWasPassedJustBeforeAFailoverIsSuperseded() {
     written(other(rig.op("a", "later").arrived(now(rig.otherRouter))));
     rig.losePower(rig.leader());
 
-    assertItIsAcknowledged();
+    assertItIsAcknowledged("later", "later");
   }
 
-  private void assertItIsAcknowledged() {
-    assertThat(rig.write(rig.op("a", "slow").arrived(slow)))
-        .as(REPLY)
-        .isInstanceOf(WriteResult.Written.class);
+  /** Takes the listing that a refusal must leave, and the one that an acknowledgement must. */
+  private void assertItIsAcknowledged(String ifRefused, String ifAcknowledged) {
+    WriteResult reply = rig.write(rig.op("a", SLOW).arrived(slow));
+
+    assertThat(rig.get("a")).isEqualTo(reply.equals(WriteErrors.LATE) ? ifRefused : ifAcknowledged);
+    assertThat(Rig.status(reply)).isIn(200, 429);
+    assertThat(reply).as(REPLY).isInstanceOf(WriteResult.Written.class);
   }
 
   private WriteResult other(WriteOp op) {

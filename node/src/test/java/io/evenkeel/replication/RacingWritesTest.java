@@ -75,7 +75,7 @@ class RacingWritesTest {
     long latestNanos = 0;
     for (Request each : requests) {
       latestNanos = Math.max(latestNanos, each.cameNanos);
-      assertThat(latestNanos - each.cameNanos).isLessThanOrEqualTo(Timing.ARRIVAL_TICK);
+      assertThat(latestNanos - each.cameNanos).isLessThanOrEqualTo(Timing.WINDOW);
     }
   }
 

@@ -36,7 +36,8 @@ class ReachOfHoldupsTest {
     rig.await(read);
     rig.run(0.2);
 
-    superseded(rig.write(rig.update("0", "merged", "{'pay': 1}", request)));
+    assertThat(rig.write(rig.update("0", "merged", "{'pay': 1}", request)))
+        .isEqualTo(WriteErrors.LATE);
     assertThat(rig.get("0")).isEqualTo("newer");
     written(rig.write(rig.update("0", "sent again", "{'pay': 1}", now(rig.router))));
   }
@@ -154,7 +155,7 @@ class ReachOfHoldupsTest {
     rig.run(1);
 
     assertThat(rig.write(question.arrived(request))).isEqualTo(WriteErrors.LATE);
-    assertThat(rig.write(question.arrived(request.setting(Rig.fields("{}")))))
+    assertThat(rig.write(question.arrived(request.afterReading(Rig.fields("{}"), false))))
         .isEqualTo(WriteErrors.LATE);
     assertThat(ask(index, request, "new")).as("if its alias has moved").containsExactly(409);
   }

@@ -8,12 +8,10 @@ import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,11 +56,12 @@ class RefusalsInDoubtTest {
   @Test
   void aSettlingLearnsThatItsIndexWasDeletedDuringAFailover() {
     rig.drop(WriteAttempt.class, rig.leader());
-    var settling = rig.router.settle(rig.indexId(), Map.of(0, List.of("a")), null, Permit.ALWAYS);
+    var settling = rig.settleAll(rig.router).handle((_, failure) -> failure);
     changeTheIndexDuringAFailover();
     rig.coordinator.apply(new Command.DeleteIndex(rig.indexId()));
 
-    assertThat(rig.await(settling)).containsEntry(0, WriteErrors.refused(0, Obstacle.NO_INDEX));
+    assertThat(rig.await(settling))
+        .hasMessageContaining(WriteErrors.refused(0, Obstacle.NO_INDEX).reason());
   }
 
   @Test

@@ -65,7 +65,8 @@ class RerunTest {
         new byte[0],
         read,
         true,
-        new WriteOp.Arrival(0, false).setting(Fields.touched(Set.of("bid", "secret"), 0)),
+        new WriteOp.Arrival(0, false)
+            .afterReading(Fields.of(Set.of("bid", "secret"), false, null), true),
         scoped ? read : null,
         new Rerun(script, "{}", "jobs", 0, Map.of("bid", 1_000.0)));
   }

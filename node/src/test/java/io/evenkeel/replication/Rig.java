@@ -14,7 +14,9 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.store.Listing;
@@ -71,6 +73,7 @@ final class Rig {
 
   DocumentClient router(String name, MemoryBudget memory) {
     SimNode node = world.boot(new Address(name, 1));
+    node.level().raise(FeatureLevel.NEWEST); // A message that takes a detour is encoded.
     var client =
         new RemoteDocuments(
             RemoteDocuments.Loops.of(node), node.network(), node.calls(), maps(node), memory);
@@ -305,11 +308,33 @@ final class Rig {
   WriteOp update(String id, String text, String changes, WriteOp.Arrival request) {
     Listing read = requireNonNull(stored(leader(), id));
     return op(id, text, new Condition.IfSeqNo(read.seqNo(), read.term()))
-        .arrived(request.setting(fields(changes)));
+        .arrived(request.afterReading(fields(changes), false));
   }
 
   static Fields fields(String changes) {
-    return Fields.of(json(changes));
+    return Fields.of(json(changes).propertyStream().map(Map.Entry::getKey).toList(), false, null);
+  }
+
+  /** An update that has changed nothing, or has found no listing, as its router sends it. */
+  WriteOp noop(String id, WriteOp.Arrival request) {
+    Listing read = stored(leader(), id);
+    Condition.IfSeqNo version =
+        read == null || read.deleted()
+            ? WriteOp.NO_LISTING
+            : new Condition.IfSeqNo(read.seqNo(), read.term());
+    return WriteOp.delete(indexId(), 1, id, new Condition.Unchanged(version)).arrived(request);
+  }
+
+  /** Has a router's request find those ids as it wants them. */
+  void findUnchanged(DocumentClient router, List<String> ids) {
+    var now = new WriteOp.Arrival(nowNanos(router), true);
+    await(router.write(ids.stream().map(id -> noop(id, now)).toList())).forEach(Rig::written);
+  }
+
+  /** Begins a write by query that deletes nothing. */
+  CompletableFuture<?> settleAll(DocumentClient router) {
+    return router.settleAll(
+        indexId(), new WriteOp.Arrival(nowNanos(router), false), null, Permit.ALWAYS);
   }
 
   /** It takes single quotes. */

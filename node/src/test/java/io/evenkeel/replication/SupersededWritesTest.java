@@ -6,16 +6,13 @@ import static io.evenkeel.replication.Rig.written;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.replication.Fields.Upsert;
 import io.evenkeel.replication.WriteOp.Arrival;
 import io.evenkeel.runtime.Arrived;
-import io.evenkeel.runtime.Permit;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Codec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,9 +85,9 @@ class SupersededWritesTest {
     WriteOp conditional = rig.op("a", "slow", new Condition.IfSeqNo(later.seqNo(), later.term()));
 
     assertThat(rig.write(conditional.arrived(slow))).isEqualTo(WriteErrors.LATE);
-    Fields fields = Rig.fields("{'pay': 1}").notPlain();
-    assertThat(rig.write(conditional.arrived(slow.setting(fields)))).isEqualTo(WriteErrors.LATE);
-
+    assertThat(rig.write(rig.update("a", "slow", "{'pay': 1}", slow))).isEqualTo(WriteErrors.LATE);
+    var basis = new Condition.IfSeqNo(later.seqNo(), later.term());
+    assertThat(rig.write(rig.op("a", "slow").on(basis).arrived(slow))).isEqualTo(WriteErrors.LATE);
     written(other(WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE)));
     assertThat(rig.write(create("slow").arrived(slow))).isEqualTo(WriteErrors.LATE);
   }
@@ -105,86 +102,35 @@ class SupersededWritesTest {
     assertThat(rig.write(rig.op("a", "slow").arrived(slow))).isEqualTo(WriteErrors.LATE);
   }
 
+  @Test
+  void norDoesAScopedUsersWrite() {
+    Listing read = rig.stored(rig.leader(), "a");
+    Arrival slow = cameJustNow();
+    var basis = new Condition.IfSeqNo(read.seqNo(), read.term());
+    written(other(rig.op("a", "later").on(basis).arrived(now(rig.otherRouter))));
+
+    assertThat(rig.write(rig.op("a", "slow").arrived(slow))).isEqualTo(WriteErrors.LATE);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '`',
       value = {
         "{'pay': 1}          | {'views': 1}                | UPDATED",
-        "{'pay': 1}          | {'pay': 2, 'views': 1}      | NOOP",
-        "{'pay': 1, 'at': 1} | {'pay': 2};{'at': 2}        | NOOP",
-        "{'pay': {'min': 1}} | {'pay': {'max': 2}}         | UPDATED",
-        "{'pay': {'min': 1}} | {'pay': {'min': 2}, 'x': 1} | NOOP",
-        "{'pay': {'min': 1}} | {'min': 2, 'pay.min': 2}    | UPDATED",
-        "{'pay': {'min': 1}} | {'pay': null}               | LATE",
-        "{'pay': 1}          | {'pay': {'min': 2}}         | LATE",
-        "{'tags': [1]}       | {'tags': [{'a': 2}]}        | NOOP"
+        "{'pay': 1}          | {'views': 1};{'at': 2}      | UPDATED",
+        "{'pay': 1}          | {'pay': 2, 'views': 1}      | LATE",
+        "{'pay': 1, 'at': 1} | {'pay': 2};{'views': 2}     | LATE",
+        "{'pay': {'min': 1}} | {'pay.min': 2}              | LATE",
+        "{'pay': {'min': 1}} | {'pay': null}               | LATE"
       })
-  void anUpdateIsJudgedByItsFields(String changes, String laterChanges, String fate) {
+  void anUpdateIsAppliedOnlyIfItSharesNoField(String changes, String laterChanges, String fate) {
     Arrival slow = cameJustNow();
     for (String later : laterChanges.split(";", -1)) {
       written(other(rig.update("a", "later", later, now(rig.otherRouter))));
     }
 
     assertFate(rig.write(rig.update("a", "merged", changes, slow)), fate);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "{'pay': 1, 'at': 1}            | {'at': 2, 'x': 2}   | {'pay':1}",
-        "{'pay': {}, 'x': [1]}          | {'x': 2}            | {'pay':{}}",
-        "{'pay': {'min': 1, 'max': 1}}  | {'pay': {'max': 2}} | {'pay':{'min':1}}",
-        "{'pay': {'min': 1}, 'x': null} | {'pay': {'min': 2}} | {'x':null}"
-      })
-  void oneThatIsPartlySupersededIsAppliedWithoutThoseFields(
-      String changes, String laterChanges, String left) {
-    Arrival slow = cameJustNow();
-    written(other(rig.update("a", "later", laterChanges, now(rig.otherRouter))));
-
-    var refusal = (WriteResult.PartlySuperseded) rig.write(rig.update("a", "all", changes, slow));
-
-    assertThat(rig.get("a")).isEqualTo("later");
-    assertThat(refusal.fields().removedFrom(Rig.json(changes))).isEqualTo(Rig.json(left));
-    written(rig.write(rig.update("a", "the rest", left, slow)));
-  }
-
-  /** However the clocks have drifted, its client cannot have seen the later write. */
-  @Test
-  void aWriteThatWaitedLongIsSupersededByOneThatWaitedForItsCommit() {
-    Arrival slow = cameJustNow();
-    rig.disk(rig.follower(0)).stallSyncs(true);
-    var _ = rig.otherRouter.write(List.of(rig.op("a", "later").arrived(now(rig.otherRouter))));
-    rig.run(2);
-    rig.disk(rig.follower(0)).stallSyncs(false);
-    rig.run(0.5);
-
-    superseded(rig.write(rig.op("a", "slow").arrived(slow)));
-  }
-
-  /** Had it been in time, it would have found no listing. */
-  @ParameterizedTest
-  @CsvSource({
-    "seen, THE_SAME, THE_SAME, NOOP",
-    "seen, THE_SAME, ANOTHER, LATE",
-    "seen, ANOTHER, THE_SAME, LATE",
-    "seen, NOTHING, THE_SAME, LATE",
-    "other, ANOTHER, ANOTHER, UPDATED",
-    "other, NOTHING, ANOTHER, LATE"
-  })
-  void anUpdateThatALaterUpsertHasPassedIsJudgedByItsOwnUpsert(
-      String field, Upsert own, Upsert later, String fate) {
-    rig.delete("a", Condition.NONE);
-    rig.run(0.1);
-    Arrival slow = cameJustNow();
-    Fields seen = Rig.fields("{'seen': 1}").upserting(later);
-    written(other(create("later").arrived(now(rig.otherRouter).setting(seen))));
-    Fields fields = Rig.fields("{'%s': 1}".formatted(field)).upserting(own);
-
-    assertFate(
-        rig.write(rig.update("a", "merged", "{}", slow).arrived(slow.setting(fields))), fate);
   }
 
   private void assertFate(WriteResult result, String fate) {
@@ -205,8 +151,8 @@ class SupersededWritesTest {
   @Test
   void aNoopIsInTheWayOfItsOwnFieldsOnly() {
     Arrival slow = cameJustNow();
-    Arrival noop = now(rig.otherRouter).setting(Rig.fields("{'open': true}"));
-    rig.await(rig.otherRouter.settle(rig.indexId(), Map.of(0, List.of("a")), noop, Permit.ALWAYS));
+    Arrival noop = now(rig.otherRouter).afterReading(Rig.fields("{'open': true}"), true);
+    written(other(rig.noop("a", noop)));
 
     written(rig.write(rig.update("a", "merged", "{'pay': 1}", slow)));
     assertThat(rig.write(rig.update("a", "closed", "{'open': false}", slow)))
@@ -214,11 +160,11 @@ class SupersededWritesTest {
   }
 
   @Test
-  void oneThatItsLeaderConfirmsSupersedesLikeAnyUpdate() {
+  void itHoldsOnlyForTheVersionThatItFound() {
     Arrival slow = cameJustNow();
     Listing read = rig.stored(rig.leader(), "a");
     var unchanged = new Condition.Unchanged(new Condition.IfSeqNo(read.seqNo(), read.term()));
-    Arrival request = now(rig.otherRouter).setting(Rig.fields("{'open': true}"));
+    Arrival request = now(rig.otherRouter).afterReading(Rig.fields("{'open': true}"), false);
     WriteOp noop = WriteOp.delete(rig.indexId(), 1, "a", unchanged).arrived(request);
     WriteOp next = rig.update("a", "next", "{'pay': 1}", request);
 
@@ -226,7 +172,8 @@ class SupersededWritesTest {
 
     assertThat(written(results.getFirst()).seqNo()).isEqualTo(read.seqNo());
     assertThat(results).extracting(Rig::status).containsExactly(200, 200, 409);
-    superseded(rig.write(rig.update("a", "closed", "{'open': false}", slow)));
+    assertThat(rig.write(rig.update("a", "closed", "{'open': false}", slow)))
+        .isEqualTo(WriteErrors.LATE);
     assertThat(rig.get("a")).isEqualTo("next");
     rig.settle();
   }
@@ -241,23 +188,20 @@ class SupersededWritesTest {
     assertThat(rig.write(rig.update("a", "slow", "{'f0': 2}", slow))).isEqualTo(WriteErrors.LATE);
   }
 
+  /** After 8 s the clocks may have drifted by more than lay between the two. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void twoRoutersWritesThatWaitLongStillEndInTheirOrder(boolean laterFirst) {
+  @CsvSource({"false, 0.4, 200", "true, 0.4, 200", "false, 8, 429", "true, 8, 429"})
+  void twoRoutersWritesThatWaitEndInTheirOrderOrOneIsRefused(
+      boolean laterFirst, double seconds, int status) {
     WriteOp earlier = rig.op("a", "earlier").arrived(now(rig.otherRouter));
     rig.run(0.03);
     WriteOp later = rig.op("a", "later").arrived(now(rig.router));
-    rig.run(8);
+    rig.run(seconds);
 
-    if (laterFirst) {
-      written(rig.write(later));
-      superseded(other(earlier));
-    } else {
-      written(other(earlier));
-      written(rig.write(later));
-    }
+    written(laterFirst ? rig.write(later) : other(earlier));
 
-    assertThat(rig.get("a")).isEqualTo("later");
+    assertThat(status(laterFirst ? other(earlier) : rig.write(later))).isEqualTo(status);
+    assertThat(rig.get("a")).isEqualTo(laterFirst || status == 200 ? "later" : "earlier");
   }
 
   /** The first attempt may have been sent as it came, for all that the clocks' bounds tell. */
@@ -306,10 +250,10 @@ class SupersededWritesTest {
   }
 
   @Test
-  void aWriteIsNotSupersededThoughItsRouterDatedItTooEarly() {
+  void aWriteIsNotSupersededByOneThatCameBeforeItsLastByte() {
     long dated = cameJustNow().nanos();
     written(other(rig.op("a", "seen").arrived(now(rig.otherRouter))));
-    Arrival next = Arrival.of(new Arrived(dated, 0, rig.nowNanos(rig.router) - dated), true);
+    Arrival next = Arrival.of(new Arrived(dated, rig.nowNanos(rig.router), 1), true);
 
     assertThat(rig.write(rig.op("a", "next").arrived(next))).isEqualTo(WriteErrors.LATE);
   }
@@ -344,40 +288,19 @@ class SupersededWritesTest {
     assertThat(rig.get("a")).isEqualTo("v" + last);
   }
 
-  @Test
-  void aLeaderOfTheLastReleaseIsToldThatEveryRequestIsHeldUp() {
-    Arrival request = now(rig.router);
-    var told = new ArrayList<Long>();
-    rig.world.filter(
-        (_, _, message) -> {
-          if (message instanceof ClientMessage.WriteAttempt attempt) {
-            attempt.parts().forEach(part -> told.add(part.stalledNanos()));
-          }
-          return false;
-        });
-
-    written(rig.write(rig.op("a", "edit").arrived(request)));
-
-    assertThat(told).isNotEmpty().allMatch(nanos -> nanos - request.nanos() > 0);
-    assertThat(request.yieldsIfHeldUp()).isTrue();
-  }
-
-  @Test
-  void aRequestAtThatLevelIsNotSupersededSinceItMayHaveBeenStreamed() {
-    Codec<Arrival> codec = Codec.of(Arrival.class);
-    Arrival slow = codec.decode(codec.encodeAfter(new byte[0], cameJustNow(), 16), 16);
-    written(other(rig.op("a", "later").arrived(now(rig.otherRouter))));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingIsSupersededByADateOfTheLastFeatureLevel(boolean ofTheSlowOne) {
+    Arrival slow = ofTheSlowOne ? atLastLevel(cameJustNow()) : cameJustNow();
+    Arrival later = ofTheSlowOne ? now(rig.otherRouter) : atLastLevel(now(rig.otherRouter));
+    written(other(rig.op("a", "later").arrived(later)));
 
     assertThat(rig.write(rig.op("a", "slow").arrived(slow))).isEqualTo(WriteErrors.LATE);
   }
 
-  @Test
-  void itsRoutersUpdatesWithRetriesUndoNothing() {
-    var merging = new Arrival(cameJustNow().nanos(), false, 0, true, false, 0L, null, null);
-    WriteResult.Written later = written(other(rig.op("a", "later").arrived(now(rig.otherRouter))));
-    WriteOp update = rig.op("a", "merged", new Condition.IfSeqNo(later.seqNo(), later.term()));
-
-    assertThat(rig.write(update.arrived(merging))).isEqualTo(WriteErrors.LATE);
+  private static Arrival atLastLevel(Arrival request) {
+    Codec<Arrival> codec = Codec.of(Arrival.class);
+    return codec.decode(codec.encodeAfter(new byte[0], request, 17), 17);
   }
 
   private WriteOp create(String text) {

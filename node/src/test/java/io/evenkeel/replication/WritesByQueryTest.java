@@ -267,9 +267,7 @@ class WritesByQueryTest {
   }
 
   private void noop(List<String> ids) {
-    var now = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), true);
-    assertThat(rig.await(rig.otherRouter.settle(rig.indexId(), Map.of(0, ids), now, Permit.ALWAYS)))
-        .isEmpty();
+    rig.findUnchanged(rig.otherRouter, ids);
   }
 
   private WriteOp arrived(DocumentClient router, WriteOp op) {

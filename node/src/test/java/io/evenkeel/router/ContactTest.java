@@ -84,13 +84,13 @@ class ContactTest {
   @ParameterizedTest
   @CsvSource({"0", "300"})
   void aRequestThatLayInAFrozenRouterIsStale(int millisUntilItBegins) {
-    var queued = new Arrived(nowNanos, 0);
+    var queued = Arrived.at(nowNanos);
     run(Duration.ofSeconds(5));
     assertThat(contact.hasHeld(queued)).isFalse();
 
-    var early = new Arrived(nowNanos, 0);
+    var early = Arrived.at(nowNanos);
     nowNanos += Duration.ofSeconds(1).toNanos();
-    var late = new Arrived(nowNanos, 0);
+    var late = Arrived.at(nowNanos);
     run(Duration.ofMillis(millisUntilItBegins));
 
     assertThat(contact.hasHeld(early)).isTrue();

@@ -247,15 +247,6 @@ abstract class LopsidedCluster {
     }
 
     @Override
-    public CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
-        long indexId,
-        Map<Integer, List<String>> idsByGroup,
-        WriteOp.Arrival arrival,
-        Permit permit) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
     public CompletableFuture<Map<Integer, Stamps>> settleAll(
         long indexId, WriteOp.Arrival arrival, DeleteQuery deleting, Permit permit) {
       throw new UnsupportedOperationException();

@@ -49,7 +49,9 @@ final class Bulk {
   private final BitSet sent = new BitSet();
   private final long[] sentNanos;
 
-  /** A client that sends a late write again must not put it after its next to that id. */
+  /**
+   * A write that is sent again, by its client or its router, must not follow its next to that id.
+   */
   private final Map<WriteOp.Chain, WriteResult> refused = new HashMap<>();
 
   private final CompletableFuture<List<WriteResult>> done;
@@ -76,7 +78,7 @@ final class Bulk {
                 .map(WriteOp::arrival)
                 .filter(Objects::nonNull)
                 .filter(WriteOp.Arrival::yields)
-                .mapToLong(WriteOp.Arrival::nanos)
+                .mapToLong(WriteOp.Arrival::latestNanos)
                 .max()
                 .orElse(sender.nowNanos());
   }
@@ -251,10 +253,11 @@ final class Bulk {
     for (int i = 0; i < slots.size(); i++) {
       int slot = slots.get(i);
       WriteResult result = i < some.size() ? some.get(i) : WriteErrors.DEFERRED;
-      if (WriteErrors.refusesOneId(result)) {
-        refused.put(ops.get(slot).chain(), result);
-      } else if (!refused.isEmpty()) {
-        result = refused.getOrDefault(ops.get(slot).chain(), result);
+      WriteOp op = ops.get(slot);
+      if (result.equals(WriteErrors.DEFERRED)) {
+        result = refused.isEmpty() ? result : refused.getOrDefault(op.chain(), result);
+      } else if (WriteErrors.refusesOneId(result) || (op.retries() && result.isConflict())) {
+        refused.put(op.chain(), result);
       }
       if (result.equals(WriteErrors.DEFERRED)) {
         rest.add(slot);

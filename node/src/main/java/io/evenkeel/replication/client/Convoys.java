@@ -56,8 +56,12 @@ final class Convoys {
     return Futures.all(riders.stream().map(Rider::done).toList());
   }
 
+  /** The middle of its bounds. */
   private long cameNanos(WriteOp op) {
-    return op.arrival() == null ? sender.nowNanos() : op.arrival().nanos();
+    WriteOp.Arrival request = op.arrival();
+    return request == null
+        ? sender.nowNanos()
+        : request.latestNanos() - request.request().widthNanos() / 2;
   }
 
   /** A leader judges a part's mapping as a whole. */

@@ -103,15 +103,6 @@ public final class RemoteDocuments implements DocumentClient {
   }
 
   @Override
-  public CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
-      long indexId,
-      Map<Integer, List<String>> idsByGroup,
-      WriteOp.@Nullable Arrival arrival,
-      Permit permit) {
-    return new Settlement(loop, writes, turns, indexId, arrival, null, permit).of(idsByGroup);
-  }
-
-  @Override
   public CompletableFuture<Map<Integer, Stamps>> settleAll(
       long indexId, WriteOp.Arrival arrival, @Nullable DeleteQuery deleting, Permit permit) {
     return new Settlement(loop, writes, turns, indexId, arrival, deleting, permit).ofAll();

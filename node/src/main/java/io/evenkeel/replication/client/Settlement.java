@@ -14,23 +14,20 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Stamps;
-import io.evenkeel.wire.Hashes;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One call to {@link DocumentClient#settle}, or to settle all. It does its work on the loop. */
+/** One call to {@link DocumentClient#settleAll}. It does its work on the loop. */
 final class Settlement {
   private final Loop loop;
   private final WriteSender writes;
   private final Turns turns;
   private final long indexId;
-  private final WriteOp.@Nullable Arrival arrival;
+  private final WriteOp.Arrival arrival;
   private final @Nullable DeleteQuery deleting;
   private final Permit permit;
   private final Ranges first;
@@ -42,7 +39,7 @@ final class Settlement {
       WriteSender writes,
       Turns turns,
       long indexId,
-      WriteOp.@Nullable Arrival arrival,
+      WriteOp.Arrival arrival,
       @Nullable DeleteQuery deleting,
       Permit permit) {
     this.loop = loop;
@@ -55,73 +52,40 @@ final class Settlement {
     first = writes.ranges();
   }
 
-  CompletableFuture<Map<Integer, WriteResult.Failed>> of(Map<Integer, List<String>> idsByGroup) {
-    return completedFuture(idsByGroup.entrySet())
-        .thenComposeAsync(
-            all ->
-                Futures.all(
-                    all.stream()
-                        .map(
-                            each ->
-                                settle(
-                                    each.getKey(),
-                                    each.getKey(),
-                                    first.depth(each.getKey()),
-                                    each.getValue()))
-                        .toList()),
-            loop)
-        .thenApply(_ -> failures);
-  }
-
   CompletableFuture<Map<Integer, Stamps>> ofAll() {
-    return of(IntStream.range(0, first.count())
-            .boxed()
-            .collect(Collectors.toMap(group -> group, _ -> List.of())))
+    return completedFuture(IntStream.range(0, first.count()).boxed())
+        .thenComposeAsync(groups -> settleEach(groups, first), loop)
         .thenApply(
-            failed -> {
-              if (!failed.isEmpty()) {
-                throw failed.values().iterator().next().toException();
+            _ -> {
+              if (!failures.isEmpty()) {
+                throw failures.values().iterator().next().toException();
               }
               return starts;
             });
   }
 
-  /**
-   * Settles some ids, or with none all that a group had at some depth, wherever they are by now.
-   *
-   * @param named the group under which the caller gave them
-   */
-  private CompletableFuture<Boolean> settle(int named, int group, int depth, List<String> ids) {
-    Ranges ranges = writes.ranges();
-    var byGroup = new TreeMap<Integer, List<String>>();
-    if (ids.isEmpty()) {
-      ranges.heirsOf(group, depth).forEach(heir -> byGroup.put(heir, ids));
-    }
-    ids.forEach(
-        id ->
-            byGroup.computeIfAbsent(ranges.groupOf(Hashes.of(id)), _ -> new ArrayList<>()).add(id));
-    var ends = new ArrayList<CompletableFuture<Boolean>>();
-    byGroup.forEach((each, own) -> ends.add(settleIn(named, each, ranges, own)));
-    return Futures.all(ends).thenApply(_ -> true);
+  private CompletableFuture<Boolean> settleEach(Stream<Integer> groups, Ranges ranges) {
+    return Futures.all(groups.map(group -> settle(group, ranges.depth(group))).toList())
+        .thenApply(_ -> true);
   }
 
-  private CompletableFuture<Boolean> settleIn(
-      int named, int group, Ranges ranges, List<String> ids) {
-    int depth = ranges.depth(group);
+  /** Settles all that a group had at some depth, wherever that is by now. */
+  private CompletableFuture<Boolean> settle(int group, int depth) {
     return turns
-        .afterUnwanted(group, ranges)
+        .afterUnwanted(group, writes.ranges())
         .thenCompose(
             inTime ->
                 inTime
-                    ? writes.settle(group, depth, indexId, ids, arrival, deleting, permit)
+                    ? writes.settle(group, depth, indexId, arrival, deleting, permit)
                     : completedFuture(
                         new Settled(WriteErrors.refused(group, Obstacle.OVERLOADED), null)))
         .thenCompose(
             settled -> {
               if (WriteErrors.DEFERRED.equals(settled.failure())) {
-                return settle(named, group, depth, ids);
+                Ranges ranges = writes.ranges();
+                return settleEach(ranges.heirsOf(group, depth).stream(), ranges);
               }
-              failures.computeIfAbsent(named, _ -> settled.failure());
+              failures.computeIfAbsent(group, _ -> settled.failure());
               starts.computeIfAbsent(group, _ -> settled.start());
               return completedFuture(true);
             });

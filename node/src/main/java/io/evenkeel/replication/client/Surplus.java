@@ -3,7 +3,6 @@ package io.evenkeel.replication.client;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.replication.ClientMessage.Obstacle;
-import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
@@ -53,18 +52,12 @@ final class Surplus {
 
   private static boolean isPlainEdit(WriteOp op) {
     WriteOp.Arrival request = op.arrival();
-    return op.kind() == WriteOp.Kind.INDEX
-        && op.condition() instanceof Condition.None
-        && op.basis() == null
-        && request != null
-        && request.yields()
-        && request.fields() == null;
+    return op.kind() == WriteOp.Kind.INDEX && op.isPlain() && request != null && request.yields();
   }
 
   private static boolean surelyCameFirst(WriteOp op, WriteOp other) {
     WriteOp.Arrival own = requireNonNull(op.arrival());
-    Long doubt = own.doubtNanos();
-    return doubt != null && requireNonNull(other.arrival()).earliestNanos() - own.nanos() >= doubt;
+    return requireNonNull(other.arrival()).earliestNanos() - own.latestNanos() >= 0;
   }
 
   /** What becomes of one, given what became of its replacement. */

@@ -135,12 +135,11 @@ final class WriteSender {
       int group,
       int depth,
       long indexId,
-      List<String> ids,
-      WriteOp.@Nullable Arrival arrival,
+      WriteOp.Arrival arrival,
       @Nullable DeleteQuery deleting,
       Permit permit) {
     var request = new RequestId(router, nextNumber++);
-    long bytes = ids.stream().mapToLong(String::length).sum();
+
     PendingPart pending =
         send(
             new Part(
@@ -150,7 +149,7 @@ final class WriteSender {
                 indexId,
                 new long[0],
                 List.of(),
-                ids,
+                List.of(),
                 arrival,
                 false,
                 Stage.FRESH,
@@ -158,7 +157,7 @@ final class WriteSender {
                 null,
                 deleting,
                 null),
-            bytes,
+            0,
             permit,
             new History(false, 0, loop.nowNanos(), loop.nowNanos()));
     return pending.results.thenApply(

@@ -9,7 +9,7 @@ import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
-import io.evenkeel.replication.log.Dates.Verdict;
+import io.evenkeel.replication.log.ArrivalOrder.Verdict;
 import io.evenkeel.store.Stamps;
 import io.evenkeel.wire.Hashes;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ import java.util.Set;
  */
 final class AbsentIndexes {
   /** The date of the last noted delete of an id is kept as that of a query in this index. */
-  private static final long NOTES = -1;
+  private static final long NOTES = ~INDEX_ID;
 
   /** No listing has it. */
   private static final String ANY_ID = "";
@@ -77,24 +77,24 @@ final class AbsentIndexes {
       note(keyOf(missing, ANY_ID), request, dates);
       return Verdict.IN_TIME;
     }
-    if (isInDoubt(op, dates.laterFrom(request), dates.now())) {
-      return dates.canImprove() ? Verdict.VAGUE : Verdict.LATE;
-    }
-    Stamps last = leader.recent.last(op.indexId(), keyOf(op));
-    Verdict verdict =
-        deletes.judge(op, request).and(last == null ? Verdict.IN_TIME : dates.judge(request, last));
     followMap();
+    Asked asked = dates.asked(request);
+    Stamps last = leader.recent.last(op.indexId(), keyOf(op));
     Long deletion = op.condition().equals(Condition.NEVER) ? deletedAt.get(op.indexId()) : null;
-    return deletion == null
-        ? verdict
-        : verdict.and(dates.judge(request, new Asked(deletion, 0, 0)));
+    boolean inTime =
+        !isInDoubt(op, dates.laterFrom(request), dates.now())
+            && deletes.spare(op, asked)
+            && (last == null || asked.mayFollow(Asked.of(last)))
+            && (deletion == null || asked.isInTimeFor(Asked.by(deletion, 0, 0)));
+    return inTime ? Verdict.IN_TIME : Verdict.LATE;
   }
 
   /** The followers learn its date with the part's entry, in case one of them leads next. */
   private void note(long key, WriteOp.Arrival request, Dates dates) {
     Stamps last = leader.recent.last(INDEX_ID, key);
     Stamps stamps =
-        dates.written(request, last, last == null || dates.judge(request, last) == Verdict.IN_TIME);
+        dates.written(
+            request, last, last == null || dates.asked(request).mayFollow(Asked.of(last)));
     leader.recent.add(INDEX_ID, key, stamps);
     leader.member.deletes.addUnknown(NOTES, leader.serverNanos(stamps.askedAt()));
     leader.callRoll();

@@ -266,11 +266,14 @@ public final class Admissions {
     }
     offer.cameAt = Math.min(offer.cameAt, leader.queue.cameAt(part, leader.clockNanos()));
     Dates dates = offer.dates();
-    if (leader.queue.holdsUp(offer, waiter)) {
+    if (requestOf(part) != null
+        && (part.isBarrier() ? dates.canImprove() : dates.isVague(part.bulk()))) {
+      return Obstacle.VAGUE;
+    } else if (leader.queue.holdsUp(offer, waiter)) {
       offer.endJob();
       return Obstacle.UNEVEN;
     } else if (part.isBarrier()) {
-      obstacle = raiseBarrier(leader, part, dates, offer::tell);
+      raiseBarrier(leader, part, dates, offer::tell);
     } else {
       obstacle =
           log(
@@ -279,12 +282,16 @@ public final class Admissions {
               new Sequencer(leader, candidates, part, offer.stored, offer.deletes, dates, waiter));
       host.parts.placer().tried(waiter);
     }
-    if (obstacle == Obstacle.OVERTAKEN || (obstacle == Obstacle.VAGUE && !part.isBarrier())) {
+    if (obstacle == Obstacle.OVERTAKEN || obstacle == Obstacle.VAGUE) {
       leader.queue.keepPlace(part, offer.cameAt, dates.now());
     } else if (obstacle != Obstacle.UNEVEN || offer.lackedRoom) {
       leader.queue.givePlaceUp(part);
     }
     return obstacle;
+  }
+
+  private static WriteOp.@Nullable Arrival requestOf(Part part) {
+    return part.ops().isEmpty() ? part.settler() : part.ops().getLast().arrival();
   }
 
   private @Nullable Obstacle log(Leader leader, Offer offer, Sequencer sequencer) {
@@ -304,22 +311,18 @@ public final class Admissions {
     }
     squeezedIn += offer.lackedRoom || sequencer.lacksRoom() ? 1 : 0;
     offer.logged(receipt);
+    if (!offer.part.bulk()) {
+      leader.queue.keepPlaces(offer.part, sequencer.retried(), offer.cameAt, leader.clockNanos());
+    }
     return null;
   }
 
-  private @Nullable Obstacle raiseBarrier(
-      Leader leader, Part part, Dates dates, Consumer<Verdict> router) {
+  private void raiseBarrier(Leader leader, Part part, Dates dates, Consumer<Verdict> router) {
     long lastLoggedAt = leader.member.log().lastMarks().clockNanos();
     Stamps start =
         part.settler() == null || !part.settlesAll()
             ? null
             : dates.start(part.settler(), leader.barriers.leadsSince, lastLoggedAt);
-    // A vague date would make earlier writes look like later ones.
-    if (start != null
-        && part.stage() == Stage.FRESH
-        && start.writtenAt() - start.askedAt() > Timing.VAGUEST) {
-      return Obstacle.VAGUE;
-    }
     if (part.settlesAll()) {
       leader.barriers.raiseAll(dates.now());
     }
@@ -328,7 +331,7 @@ public final class Admissions {
       leader.member.deletes.add(
           new Delete(
               part.indexId(),
-              leader.serverNanos(asked.by()),
+              leader.serverNanos(asked.latest()),
               asked.router(),
               asked.routerNanos(),
               part.deleting()));
@@ -336,7 +339,6 @@ public final class Admissions {
     part.settled()
         .forEach(id -> leader.barriers.raise(new ListingId(part.indexId(), id), dates.now()));
     leader.confirmLater(part.request(), start, router);
-    return null;
   }
 
   private @Nullable Obstacle obstacle(Leader leader, WriteAttempt attempt, Part part) {
@@ -445,9 +447,7 @@ public final class Admissions {
 
     @Override
     public long askedAt() {
-      return dates()
-          .asked(part.ops().isEmpty() ? part.settler() : part.ops().getLast().arrival())
-          .likely();
+      return dates().asked(requestOf(part)).latest();
     }
 
     Dates dates() {

@@ -1,14 +1,16 @@
 package io.evenkeel.replication.log;
 
+import io.evenkeel.replication.Asked;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteOp;
-import io.evenkeel.replication.log.Dates.Verdict;
+import io.evenkeel.replication.log.ArrivalOrder.Verdict;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
+import io.evenkeel.store.Stamps;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +56,8 @@ final class CoalescedEdits {
   private static boolean replacesWhole(WriteOp op) {
     return op.kind() == WriteOp.Kind.INDEX
         && op.fields() == null
+        && op.basis() == null
+        && op.start() == null
         && (op.condition() instanceof Condition.None
             || op.condition() instanceof Condition.External);
   }
@@ -62,15 +66,13 @@ final class CoalescedEdits {
    * Takes the riders that can go before a part's edits of the listing. It changes nothing else.
    *
    * @param first the first of those edits
-   * @param last the one that is to be stored
    */
-  void board(Part part, Dates dates, WriteOp first, WriteOp last, long seqNo) {
-    if (!part.ops().stream()
-        .filter(op -> op.id().equals(id.id()))
-        .allMatch(op -> isLike(op, first))) {
+  void board(Part part, Dates dates, WriteOp first, long seqNo) {
+    List<WriteOp> replacing = part.ops().stream().filter(op -> op.id().equals(id.id())).toList();
+    if (!replacing.stream().allMatch(op -> isLike(op, first))) {
       return;
     }
-    Footprint footprint = leader.footprints.of(id, latest);
+    Footprint footprint = leader.footprintOf(id, latest);
     Set<RequestId> aboard = new HashSet<>(List.of(part.request()));
     for (Rider rider : leader.queue.ridersFor(id)) {
       Dates own = rider.order.dates();
@@ -82,9 +84,9 @@ final class CoalescedEdits {
                       op ->
                           isLike(op, first)
                               && rider.order.judge(op, footprint) == Verdict.IN_TIME
-                              && followsTheSeated(op, own)
-                              && isNoEarlier(first, dates, op, own)
-                              && isNoEarlier(last, dates, op, own));
+                              && followsTheSeated(op, own))
+              && replacing.stream()
+                  .allMatch(edit -> isNoEarlier(edit, dates, rider.part.ops(), own));
       if (inOrder && aboard.add(rider.part.request())) {
         seat(rider, first, seqNo);
       }
@@ -93,11 +95,9 @@ final class CoalescedEdits {
 
   /** Riders wait in the order in which they reached the leader, which may not be their own. */
   private boolean followsTheSeated(WriteOp op, Dates dates) {
-    if (seats.isEmpty()) {
-      return true;
-    }
-    Rider previous = seats.getLast().rider;
-    return isNoEarlier(op, dates, previous.part.ops().getLast(), previous.order.dates());
+    return seats.stream()
+        .map(Seat::rider)
+        .allMatch(each -> isNoEarlier(op, dates, each.part.ops(), each.order.dates()));
   }
 
   private static boolean isLike(WriteOp op, WriteOp other) {
@@ -106,10 +106,14 @@ final class CoalescedEdits {
             == (other.condition() instanceof Condition.None);
   }
 
-  private static boolean isNoEarlier(WriteOp op, Dates dates, WriteOp other, Dates others) {
-    return op.arrival() == null
-        ? other.arrival() == null
-        : dates.judge(op.arrival(), others.asked(other.arrival())) == Verdict.IN_TIME;
+  private static boolean isNoEarlier(WriteOp op, Dates dates, List<WriteOp> others, Dates theirs) {
+    Asked asked = dates.asked(op.arrival());
+    return others.stream()
+        .allMatch(
+            other ->
+                op.arrival() == null
+                    ? other.arrival() == null
+                    : asked.isInTimeFor(theirs.asked(other.arrival())));
   }
 
   private void seat(Rider rider, WriteOp next, long firstSeqNo) {
@@ -144,6 +148,21 @@ final class CoalescedEdits {
         op.mappingVersion(),
         before.owner(),
         before.stamps());
+  }
+
+  /** Leaves the riders' steps at the entry that is being made, and gives the footprint. */
+  Footprint leaveSteps(long position) {
+    Footprint footprint = leader.footprintOf(id, latest);
+    for (Seat seat : seats) {
+      for (WriteOp op : seat.rider.part.ops()) {
+        Footprint.Step step = seat.rider.order.stepOf(op, false, footprint);
+        Stamps before = footprint.stamps();
+        Stamps after = seat.rider.order.dates().written(op.arrival(), before, step.last());
+        leader.footprints.log(position, id, before, step, after);
+        footprint = leader.footprints.of(id, after);
+      }
+    }
+    return footprint;
   }
 
   /** The version that the riders leave. */

@@ -1,6 +1,8 @@
 package io.evenkeel.replication.log;
 
-import static io.evenkeel.replication.Timing.ARRIVAL_TICK;
+import static io.evenkeel.replication.Timing.MILLI;
+import static io.evenkeel.replication.Timing.WIDEST_WINDOW;
+import static io.evenkeel.replication.Timing.WINDOW;
 
 import io.evenkeel.replication.Asked;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
@@ -10,14 +12,13 @@ import io.evenkeel.store.Stamps;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts the requests of one attempt on their group's clock, and compares them with others. The
- * likeliest dates decide, and yet no doubt hides a request that came over {@link Timing#VAGUEST}
- * later. One router's requests are compared on its own clock.
+ * Puts the requests of one attempt on their group's clock. Every doubt on the way widens their
+ * bounds.
  *
  * @param fresh whether its router would send it again for a better date
  * @param sentAt the attempt was sent no earlier
- * @param sentAbout when, if the clocks run alike
  * @param sentBy nor later
+ * @param roundTrip how much of the time between those is due to a slow link
  * @param cameAt when this leader first tried the part, in this attempt or an earlier one
  */
 record Dates(
@@ -25,130 +26,74 @@ record Dates(
     boolean fresh,
     long epoch,
     long sentAt,
-    long sentAbout,
     long sentBy,
+    long roundTrip,
     long now,
     long cameAt) {
-  /** Where a request stands to others. Of several, the last in this order holds. */
-  enum Verdict {
-    IN_TIME,
-    /** A new reading of the clock is to decide. */
-    VAGUE,
-    LATE,
-    /** It is late, and would have left no trace if it had been in time. */
-    SUPERSEDED;
-
-    Verdict and(Verdict other) {
-      return compareTo(other) >= 0 ? this : other;
-    }
+  /** Whether another attempt could be dated better, and so might not be refused. */
+  boolean canImprove() {
+    return fresh && sentBy - sentAt > roundTrip + 2 * MILLI;
   }
 
   /**
-   * Whether the other request came later. That may be from this one's client, while a cut or a
-   * proxy hides its close from the router.
+   * Whether it is to be dated again before it is logged, as after its router was idle or its leader
+   * stood still. Its bounds would get other writes refused. A bulk is often that slow to come.
    */
-  Verdict judge(Arrival request, Asked other) {
-    long came = request.earliestNanos();
-    boolean sameRouter = other.router() == router();
+  boolean isVague(boolean bulk) {
+    return fresh && sentBy - sentAt > 2 * roundTrip + (bulk ? 5 * WINDOW : WINDOW);
+  }
+
+  /** A write with no request counts as asked for when it was sent. */
+  Asked asked(@Nullable Arrival given) {
+    Arrival request = given == null ? new Arrival(attempt.sentNanos(), false) : given;
+    long width = request.latestNanos() - request.earliestNanos();
+    long age = attempt.sentNanos() - request.latestNanos();
+    long earliest = sentAt - age - width - Timing.drift(age + width);
+    long leeway = roundTrip + Timing.drift(age);
     Stamps start = request.start();
     if (start != null) {
-      long gap = sameRouter ? other.routerNanos() - came : other.likely() - cameAbout(came, start);
-      return gap > ARRIVAL_TICK && !isOwn(request, other) ? Verdict.LATE : Verdict.IN_TIME;
+      // A task's start spares it hours of drift, but a change of leader may cost the clock time.
+      long started =
+          start.epoch() == epoch ? start.askedAt() : Math.min(start.askedAt(), earliest + leeway);
+      earliest = Math.max(earliest, started);
+      leeway = 0;
     }
-    long atWorst = other.by() - earliest(came);
-    if (atWorst <= ARRIVAL_TICK
-        || (sameRouter && other.routerNanos() - came <= ARRIVAL_TICK)
-        || isOwn(request, other)) {
-      return Verdict.IN_TIME;
-    }
-    if (other.likely() - ifSent(sentBy, came) > ARRIVAL_TICK) {
-      return Verdict.LATE;
-    }
-    if (canImprove()) {
-      return Verdict.VAGUE;
-    }
-    return sameRouter
-            || other.likely() - ifSent(sentAbout, came) > ARRIVAL_TICK
-            || atWorst > Timing.VAGUEST
-        ? Verdict.LATE
-        : Verdict.IN_TIME;
-  }
-
-  /**
-   * When a task's request came. Its start bounds the drift since, unless a change of leader may
-   * have cost the group's clock some time.
-   */
-  private long cameAbout(long routerNanos, Stamps start) {
-    long byRouter = ifSent(sentAbout, routerNanos);
-    return start.epoch() == epoch
-        ? Math.clamp(byRouter, start.askedAt(), start.askedAt() + Timing.VAGUEST)
-        : byRouter;
-  }
-
-  Verdict judge(Arrival request, Stamps stored) {
-    return judge(request, Asked.of(stored));
-  }
-
-  boolean isOwn(Arrival request, Asked other) {
-    return other.router() == router() && other.routerNanos() == request.nanos();
-  }
-
-  /** Whether another attempt could be dated much better. */
-  boolean canImprove() {
-    return fresh && sentBy - sentAt > ARRIVAL_TICK;
-  }
-
-  /**
-   * Whether the request can be put before another, which was committed at that time. The other must
-   * be the later. And this one must have come before that time, however the clocks have drifted:
-   * one that came afterwards may be from a client that had seen the other's outcome.
-   */
-  boolean mayGoBefore(Arrival request, Asked other, long committedAt) {
-    boolean sameRouter = other.router() == router();
-    long came = request.nanos();
-    long lead =
-        (sameRouter ? other.routerNanos() - came : other.likely() - ifSent(sentAbout, came))
-            - other.heldNanos();
-    Long doubt = request.doubtNanos();
-    return doubt != null
-        && ((sameRouter && lead - doubt > ARRIVAL_TICK)
-            || (lead > 0 && latest(came + doubt) + ARRIVAL_TICK < committedAt));
+    return new Asked(
+        earliest,
+        sentBy - age + Timing.drift(age),
+        attempt.attempt().router(),
+        request.latestNanos(),
+        width,
+        leeway,
+        request.connection());
   }
 
   /** Any request that this one must give way to came after this time. */
   long laterFrom(Arrival request) {
-    return earliest(request.earliestNanos()) + ARRIVAL_TICK;
-  }
-
-  /** A write with no request counts as asked for when it was sent. */
-  Asked asked(@Nullable Arrival request) {
-    long came = request == null ? attempt.sentNanos() : request.nanos();
-    return new Asked(
-        ifSent(sentAbout, came),
-        ifSent(sentBy, came),
-        router(),
-        came,
-        request == null ? 0 : request.heldNanos());
+    return asked(request).earliest() + WINDOW;
   }
 
   /**
-   * An id's stamps once it is written for the request. Its {@code askedAt} never goes back.
+   * An id's stamps once it is written for the request. They bound every request so far.
    *
-   * @param last whether no later request has dealt with the id. Only then are the stamps the
+   * @param last whether no later request has dealt with the id. Only then can the stamps be the
    *     request's own, which lets its next write follow
    */
   Stamps written(@Nullable Arrival request, @Nullable Stamps stored, boolean last) {
     Asked asked = asked(request);
-    long askedAt = stored == null ? asked.by() : Math.max(asked.by(), stored.askedAt());
+    long askedAt = asked.latest();
     long routerNanos = asked.routerNanos();
-    if (stored != null && !last) {
-      routerNanos += Math.max(1, stored.nanosAskedAfter(stampsAtEarliest(routerNanos)));
+    if (stored != null) {
+      askedAt = Math.max(askedAt, stored.askedAt());
+      long others = asked.onOwnClock(Asked.of(stored)) - routerNanos;
+      boolean task = request != null && request.start() != null;
+      routerNanos += last && task ? 0 : Math.max(last ? 0 : 1, others);
     }
-    return new Stamps(epoch, now, askedAt, router(), routerNanos, 0);
+    return new Stamps(epoch, now, askedAt, asked.router(), routerNanos, 0);
   }
 
-  /** The same once the request has found it unchanged. */
-  Stamps touched(@Nullable Arrival request, Stamps stored, boolean last) {
+  /** The same once the request has left it unchanged. */
+  Stamps touched(Arrival request, Stamps stored, boolean last) {
     Stamps next = written(request, stored, last);
     long versionAge = stored.versionAge() + now - stored.loggedAt();
     return new Stamps(epoch, now, next.askedAt(), next.router(), next.routerNanos(), versionAge);
@@ -156,39 +101,19 @@ record Dates(
 
   /**
    * The start of a write by query, as the stamps of a version that was asked for when its request
-   * came at the earliest, written when it came at the latest, and touched by the log's last entry.
+   * came at the earliest, but for its leeway, written when it came at the latest, and touched by
+   * the log's last entry.
    *
    * @param ledFrom when this leader took over. The clock may have lost time until then
    */
   Stamps start(Arrival request, long ledFrom, long lastLoggedAt) {
-    long came = request.earliestNanos();
-    long versionAge = Math.max(0, lastLoggedAt - Math.max(latest(request.nanos()), ledFrom));
-    return new Stamps(epoch, lastLoggedAt, earliest(came), router(), came, versionAge);
-  }
-
-  private Stamps stampsAtEarliest(long routerNanos) {
-    return new Stamps(epoch, now, earliest(routerNanos), router(), routerNanos, 0);
-  }
-
-  /** What the group's clock read at that time on the router's, if the attempt was sent then. */
-  private long ifSent(long sent, long routerNanos) {
-    return sent - ageOf(routerNanos);
-  }
-
-  /** The latest that the group's clock can have read at that time on the router's. */
-  private long latest(long routerNanos) {
-    return ifSent(sentBy, routerNanos) + Timing.drift(ageOf(routerNanos));
-  }
-
-  private long earliest(long routerNanos) {
-    return ifSent(sentAt, routerNanos) - Timing.drift(ageOf(routerNanos));
-  }
-
-  private long ageOf(long routerNanos) {
-    return attempt.sentNanos() - routerNanos;
-  }
-
-  private long router() {
-    return attempt.attempt().router();
+    Asked asked = asked(request);
+    return new Stamps(
+        epoch,
+        lastLoggedAt,
+        asked.earliest() + Math.min(asked.leeway(), WIDEST_WINDOW - WINDOW),
+        asked.router(),
+        request.earliestNanos(),
+        Math.max(0, lastLoggedAt - Math.max(asked.latest(), ledFrom)));
   }
 }

@@ -2,15 +2,14 @@ package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.Trace;
-import io.evenkeel.replication.log.Footprint.Commit;
 import io.evenkeel.replication.log.Footprint.Step;
-import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Stamps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,26 +23,12 @@ final class Footprints {
   /** The longest unwritten first. */
   private final LinkedHashMap<ListingId, Footprint> byId = new LinkedHashMap<>();
 
-  private final ArrayDeque<Commit> awaited = new ArrayDeque<>();
-
   /** Those of the entries that are not committed. */
   private final ArrayDeque<Trace> traces = new ArrayDeque<>();
 
   private long bytes;
 
-  /** That of the entry which is being made. */
-  Commit commitOf(long position) {
-    if (awaited.isEmpty() || awaited.getLast().position != position) {
-      awaited.add(new Commit(position, Long.MAX_VALUE));
-    }
-    return awaited.getLast();
-  }
-
-  /** Call before anybody learns of it. */
-  void committed(long position, long now) {
-    while (!awaited.isEmpty() && awaited.getFirst().position <= position) {
-      awaited.removeFirst().at = now;
-    }
+  void committed(long position) {
     while (!traces.isEmpty() && traces.getFirst().position() <= position) {
       traces.removeFirst();
     }
@@ -63,34 +48,24 @@ final class Footprints {
     return found.reversed();
   }
 
-  /** That of an id, given what is stored under it. */
-  Footprint of(ListingId id, @Nullable Listing stored) {
-    return under(id, stored == null ? null : stored.stamps());
-  }
-
-  private Footprint under(ListingId id, @Nullable Stamps stamps) {
+  /** That of an id which has those stamps. */
+  Footprint of(ListingId id, @Nullable Stamps stamps) {
     Footprint known = byId.get(id);
-    return known != null && known.stamps().equals(stamps) ? known : Footprint.of(stamps);
+    return known != null && Objects.equals(known.stamps(), stamps) ? known : Footprint.of(stamps);
   }
 
-  /** Notes a step that this leader is logging, over what is stored. */
-  void log(ListingId id, @Nullable Listing stored, Step step, Stamps after) {
-    Stamps before = stored == null ? null : stored.stamps();
+  /** Notes a step that this leader is logging at that position. */
+  void log(long position, ListingId id, @Nullable Stamps before, Step step, Stamps after) {
     add(id, before, step, after);
-    traces.add(
-        new Trace(
-            step.commit().position,
-            id,
-            before,
-            after,
-            step.fields(),
-            step.plain(),
-            step.creates(),
-            step.asked()));
+    if (step.asked().isBounded()) {
+      traces.add(
+          new Trace(
+              position, id, before, after, step.fields(), step.plain(), step.last(), step.asked()));
+    }
   }
 
   void add(ListingId id, @Nullable Stamps before, Step step, Stamps after) {
-    Footprint footprint = under(id, before).after(step, after);
+    Footprint footprint = of(id, before).after(step, after);
     Footprint replaced = byId.putLast(id, footprint);
     bytes += bytesOf(id, footprint) - (replaced == null ? 0 : bytesOf(id, replaced));
     while (bytes > MOST_BYTES) {
@@ -100,7 +75,8 @@ final class Footprints {
 
   void forgetOld(long now) {
     while (!byId.isEmpty()
-        && now - byId.firstEntry().getValue().stamps().loggedAt() > Timing.BALANCE_DEADLINE) {
+        && now - byId.firstEntry().getValue().steps().getLast().loggedAt()
+            > Timing.BALANCE_DEADLINE) {
       forgetOldest();
     }
   }

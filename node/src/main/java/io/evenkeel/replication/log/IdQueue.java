@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>One that is <b>claiming</b> room. A claim is for one version, so any other write would void
  *       it.
- *   <li>One that was declined because of a newer write, and keeps a <b>place</b> until it is back.
- *       That holds up only the parts that came after its router was told, since only those would
- *       overtake it again.
+ *   <li>One that was declined because of a newer write, or has lost a race that its router will run
+ *       again, and keeps a <b>place</b> until it is back. That holds up only the parts that came
+ *       after its router was told, since only those would overtake it again.
  * </ul>
  *
  * <p>The edits that have waited together are then {@link CoalescedEdits}. A router has one write to
@@ -43,7 +43,7 @@ final class IdQueue {
     /** When its part was first tried, in this attempt or an earlier one. */
     long cameAt();
 
-    /** When the request of its last write reached its router. */
+    /** By when the request of its last write had reached its router. */
     long askedAt();
 
     /** Null if it could not be logged just now. */
@@ -75,7 +75,23 @@ final class IdQueue {
     }
   }
 
-  private record Place(Want want, long cameAt, long toldAt) {}
+  /**
+   * @param retried the write that it is kept for, or null if it is for the part itself
+   */
+  private record Place(Want want, long cameAt, long toldAt, WriteOp.@Nullable Chain retried) {
+    /** A plain write waits for no retry, since other updates could pass it meanwhile. */
+    boolean holdsUp(Contender contender) {
+      return toldAt < contender.cameAt()
+          && (retried == null || !contender.part().ops().stream().allMatch(WriteOp::isPlain));
+    }
+
+    boolean isTakenBy(Part part, Want other) {
+      return other.replaces(want)
+          && (retried == null
+              || (!other.request.equals(want.request)
+                  && part.ops().stream().map(WriteOp::chain).anyMatch(retried::equals)));
+    }
+  }
 
   private record Waiting(Want want, Placer.Waiter waiter) {}
 
@@ -83,10 +99,15 @@ final class IdQueue {
   private final Map<Contender, Want> claiming = new LinkedHashMap<>();
   private final Map<Contender, Waiting> waiting = new LinkedHashMap<>();
 
-  /** When an earlier attempt at this very part was first tried, or else {@code now}. */
+  /**
+   * When an earlier attempt at this very part was first tried, or else {@code now}. A part that a
+   * retry may wait behind in its router counts as that retry.
+   */
   long cameAt(Part part, long now) {
     for (Place place : places) {
-      if (place.want.request.equals(part.request())) {
+      if (place.retried == null
+          ? place.want.request.equals(part.request())
+          : new Want(part).replaces(place.want)) {
         return place.cameAt;
       }
     }
@@ -116,7 +137,7 @@ final class IdQueue {
 
   private boolean isBehindAPlace(Contender contender, Want want) {
     return places.stream()
-        .anyMatch(place -> place.toldAt < contender.cameAt() && place.want.isInTheWayOf(want));
+        .anyMatch(place -> place.holdsUp(contender) && place.want.isInTheWayOf(want));
   }
 
   /** Notes that it waits for the answer to a claim, or for something as brief. */
@@ -153,14 +174,25 @@ final class IdQueue {
 
   /** Keeps a place for a part whose router is told now to send it again. */
   void keepPlace(Part part, long cameAt, long now) {
-    givePlaceUp(part);
-    places.add(new Place(new Want(part), cameAt, now));
+    var want = new Want(part);
+    if (places.removeIf(place -> place.retried == null && want.replaces(place.want))) {
+      wake();
+    }
+    places.add(new Place(want, cameAt, now, null));
+  }
+
+  /** The same for those of a logged part's writes that its router is to make again. */
+  void keepPlaces(Part part, Set<WriteOp.Chain> retried, long cameAt, long now) {
+    for (WriteOp.Chain each : retried) {
+      var want = new Want(part.request(), Set.of(new ListingId(each.indexId(), each.id())));
+      places.add(new Place(want, cameAt, now, each));
+    }
   }
 
   void givePlaceUp(Part part) {
     if (!places.isEmpty()) {
       var want = new Want(part);
-      if (places.removeIf(place -> want.replaces(place.want))) {
+      if (places.removeIf(place -> place.isTakenBy(part, want))) {
         wake();
       }
     }

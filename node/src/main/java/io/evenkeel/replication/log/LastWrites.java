@@ -38,12 +38,11 @@ final class LastWrites {
             .mapToLong(id -> byIndex.getOrDefault(id, inherited))
             .max()
             .orElseThrow();
-    Dates.Verdict verdict = dates.judge(requireNonNull(question.settler()), new Asked(last, 0, 0));
-    if (verdict == Dates.Verdict.VAGUE) {
+    boolean inTime = dates.asked(question.settler()).isInTimeFor(Asked.by(last, 0, 0));
+    if (!inTime && dates.canImprove()) {
       return new Verdict.Declined(question.request(), Obstacle.VAGUE);
     }
-    List<Receipt.Item> refusal =
-        verdict == Dates.Verdict.IN_TIME ? List.of() : List.of(Receipt.Item.LATE);
+    List<Receipt.Item> refusal = inTime ? List.of() : List.of(Receipt.Item.LATE);
     return new Verdict.Done(new Receipt(question.request(), refusal), 0, null, null);
   }
 

@@ -6,7 +6,6 @@ import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.WriteOp;
-import io.evenkeel.replication.log.Dates.Verdict;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +52,7 @@ final class LaterDeletes {
   }
 
   private List<Later> after(WriteOp.Arrival request, Leader leader) {
+    Asked asked = dates.asked(request);
     return leader
         .member
         .deletes
@@ -61,10 +61,10 @@ final class LaterDeletes {
         .map(
             each ->
                 new Later(
-                    new Asked(
+                    Asked.by(
                         leader.groupTime(each.askedNanos()), each.router(), each.routerNanos()),
                     each.query()))
-        .filter(each -> dates.judge(request, each.asked) != Verdict.IN_TIME)
+        .filter(each -> !asked.mayFollow(each.asked))
         .toList();
   }
 
@@ -79,22 +79,22 @@ final class LaterDeletes {
     }
   }
 
-  /** Judges a write by the latest that may match it. */
-  Verdict judge(WriteOp op, WriteOp.Arrival request) {
+  boolean isEmpty() {
+    return deletes.isEmpty();
+  }
+
+  /** Whether the write is in time for all that may match it. */
+  boolean spare(WriteOp op, Asked asked) {
     if (op.condition() instanceof Condition.NoIndex missing) {
       return deletes.stream()
-          .filter(each -> each.query.mayHaveName(missing.name()))
-          .findFirst()
-          .map(each -> dates.judge(request, each.asked))
-          .orElse(Verdict.IN_TIME);
+          .allMatch(each -> !each.query.mayHaveName(missing.name()) || asked.mayFollow(each.asked));
     }
     // A question stands for a write whose listing is not here.
     int first =
         firstMatches == null || op.onlyAsks()
             ? 0
             : firstMatches.getOrDefault(op.id(), deletes.size());
-    return first < deletes.size()
-        ? dates.judge(request, deletes.get(first).asked)
-        : Verdict.IN_TIME;
+    return first >= deletes.size()
+        || deletes.stream().skip(first).allMatch(each -> asked.mayFollow(each.asked));
   }
 }

@@ -25,6 +25,8 @@ import io.evenkeel.runtime.Rate;
 import io.evenkeel.store.Edit;
 import io.evenkeel.store.Entry;
 import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.ListingId;
 import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
@@ -64,6 +66,7 @@ public final class Leader implements Leading {
   final Barriers barriers;
   final RecentStamps recent;
   final AbsentIndexes absent;
+  final MissedIds missed;
   final LastWrites lastWrites;
   private final CopyBudget copies;
   private final Host host;
@@ -109,6 +112,7 @@ public final class Leader implements Leading {
     barriers = new Barriers(clockNanos());
     recent = new RecentStamps(barriers.leadsSince);
     absent = new AbsentIndexes(this);
+    missed = new MissedIds(this);
     lastWrites = new LastWrites(log.lastMarks().clockNanos());
     member.deletes.assumeUntold(indexesThatMayHaveHadDeletes());
     joins = new Joins(member);
@@ -291,9 +295,9 @@ public final class Leader implements Leading {
         attempt,
         part.stage() == Stage.FRESH,
         member.group().epoch(),
-        groupTime(attempt.sentAfterNanos()),
-        groupTime(sent.likelyNanos()),
-        groupTime(sent.byNanos()),
+        groupTime(sent.earliestNanos()),
+        groupTime(sent.latestNanos()),
+        sent.roundTrip(),
         clockNanos(),
         cameAt);
   }
@@ -316,6 +320,11 @@ public final class Leader implements Leading {
     List<Trace> traces = footprints.traces(after, last);
     Long sentAfter = traces.isEmpty() ? null : host.neighbours.clockHasPassed(follower);
     return sentAfter == null ? null : new Trace.Sent(traces, clockNanos(), sentAfter);
+  }
+
+  /** That of an id, given what is stored under it. */
+  Footprint footprintOf(ListingId id, @Nullable Listing stored) {
+    return footprints.of(id, stored == null ? missed.stampsOf(id) : stored.stamps());
   }
 
   /** The group's clock. */
@@ -365,7 +374,7 @@ public final class Leader implements Leading {
       durable = Math.min(durable, link.fenced ? 0 : link.durable);
     }
     if (durable >= epochStart && durable > log.committed()) {
-      footprints.committed(durable, clockNanos());
+      footprints.committed(durable);
       log.commit(durable);
       flushSoon();
     }
@@ -465,6 +474,7 @@ public final class Leader implements Leading {
     barriers.forgetOld(clockNanos());
     recent.forgetOld(clockNanos());
     footprints.forgetOld(clockNanos());
+    missed.forgetOld(clockNanos());
     member.deletes.forgetOld(host.now());
     if (established()) {
       member.releases().covered(releasedWithout(host.self));

@@ -1,54 +1,58 @@
 package io.evenkeel.replication.log;
 
+import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.Timing;
 import java.util.LinkedHashMap;
 
 /**
- * What a server knows of the routers' clocks. An attempt was sent before it came, and the router's
- * clock tells how long after an earlier one. So one quick attempt dates the slow ones that follow.
+ * What a server knows of the routers' clocks. An attempt was sent before it came, and after the
+ * reading of this server's clock that it carries. The router's clock tells how long after the last
+ * attempt that was, so one quick attempt dates the slow ones that follow.
  */
 final class RouterClocks {
   /**
-   * When an attempt was sent, on this server's clock.
+   * Between which times an attempt was sent, on this server's clock.
    *
-   * @param likelyNanos if the two clocks run alike
-   * @param byNanos no later, however they drift
+   * @param routerNanos when that was on its router's
+   * @param roundTrip as far apart as the times stay, however often that router is asked
    */
-  record Sent(long likelyNanos, long byNanos) {}
+  record Sent(long routerNanos, long earliestNanos, long latestNanos, long roundTrip) {}
 
-  /** When the router's clock read the first, this server's had not passed the second. */
-  private record Reading(long routerNanos, long serverNanos) {}
-
-  /** By router, from its last quick attempt, the oldest first. */
-  private final LinkedHashMap<Long, Reading> readings = new LinkedHashMap<>();
+  /** By router, its last attempt, the oldest first. */
+  private final LinkedHashMap<Long, Sent> lastSent = new LinkedHashMap<>();
 
   /** Takes an attempt that has just come. */
   Sent date(WriteAttempt attempt, long nowNanos) {
-    long router = attempt.attempt().router();
-    Reading last = readings.get(router);
-    var sent = new Sent(nowNanos, nowNanos);
+    long earliest = Math.min(attempt.sentAfterNanos(), nowNanos);
+    long latest = nowNanos;
+    long roundTrip = 0;
+    Sent last = lastSent.get(attempt.attempt().router());
     if (last != null) {
       long elapsed = attempt.sentNanos() - last.routerNanos;
-      long likely = last.serverNanos + elapsed;
-      long bound = likely + Timing.drift(Math.abs(elapsed));
-      // An attempt that contradicts the reading shows that a clock has stood still since.
-      if (bound - attempt.sentAfterNanos() >= 0) {
-        likely += Math.max(0, attempt.sentAfterNanos() - likely);
-        if (bound - nowNanos < 0) {
-          return new Sent(likely, bound);
-        }
-        sent = new Sent(nowNanos + Math.min(0, likely - nowNanos), nowNanos);
+      long drift = Timing.drift(Math.abs(elapsed));
+      long from = Math.max(earliest, last.earliestNanos + elapsed - drift);
+      long to = Math.min(latest, last.latestNanos + elapsed + drift);
+      // An attempt that contradicts the last shows that a clock has stood still since.
+      if (from <= to) {
+        earliest = from;
+        latest = to;
       }
+      roundTrip = last.roundTrip;
     }
-    readings.putLast(router, new Reading(attempt.sentNanos(), nowNanos));
+    boolean redated = attempt.parts().stream().anyMatch(part -> part.stage() == Stage.REDATED);
+    long width = latest - earliest;
+    var sent =
+        new Sent(
+            attempt.sentNanos(), earliest, latest, redated ? width : Math.min(roundTrip, width));
+    lastSent.putLast(attempt.attempt().router(), sent);
     return sent;
   }
 
   void forgetOld(long nowNanos) {
-    while (!readings.isEmpty()
-        && nowNanos - readings.firstEntry().getValue().serverNanos > Timing.CLOCK_READING_LIFE) {
-      readings.pollFirstEntry();
+    while (!lastSent.isEmpty()
+        && nowNanos - lastSent.firstEntry().getValue().latestNanos > Timing.CLOCK_READING_LIFE) {
+      lastSent.pollFirstEntry();
     }
   }
 }

@@ -9,7 +9,7 @@ import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Rerun;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteOp;
-import io.evenkeel.replication.log.Dates.Verdict;
+import io.evenkeel.replication.log.ArrivalOrder.Verdict;
 import io.evenkeel.replication.member.FullDisks;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.runtime.DiskSpace;
@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,6 +73,9 @@ final class Sequencer {
 
   /** The part ends before a second write of one of these, which its router may have to refuse. */
   private final Set<WriteOp.Chain> refused = new HashSet<>();
+
+  /** Those that have lost a race, and that their router is to make again. */
+  private final Set<WriteOp.Chain> retried = new LinkedHashSet<>();
 
   private final DiskSpace.Level space;
   private final boolean lacksMemory;
@@ -143,6 +147,10 @@ final class Sequencer {
     return obstacle;
   }
 
+  Set<WriteOp.Chain> retried() {
+    return retried;
+  }
+
   /** Whether it stopped at a write that must wait for its turn. */
   boolean lacksTurn() {
     return noTurn;
@@ -157,25 +165,55 @@ final class Sequencer {
     return space.isFull() && op.source() != null;
   }
 
+  /** Only a router of feature level 17 asks for this, for a noop. */
   private void settle(String id) {
-    leader.barriers.raise(new ListingId(part.indexId(), id), dates.cameAt());
     Listing stored = member.log().listingAt(Long.MAX_VALUE, part.indexId(), Hashes.of(id), id);
-    if (stored != null) {
-      // It supersedes nothing, since its request reads the listing again, and may yet fail.
-      touch(stored, requireNonNull(part.settler()), false);
-    }
+    WriteOp noop = WriteOp.delete(part.indexId(), 0, id, Condition.NEVER);
+    touch(noop.arrived(requireNonNull(part.settler())), stored);
   }
 
-  private void touch(Listing stored, WriteOp.Arrival request, boolean plain) {
-    var id = new ListingId(part.indexId(), stored.id());
-    Footprint footprint = leader.footprints.of(id, stored);
-    Stamps touched = dates.touched(request, stored.stamps(), order.isLast(request, footprint));
-    var step = new Footprint.Step(request.fields(), plain, false, dates.asked(request), commit());
-    leader.footprints.log(id, stored, step, touched);
-    written.put(stored.id(), stored.withStamps(touched));
-    edits.add(new Edit.Touch(part.indexId(), stored.hash(), stored.id(), touched));
-    analyses.add(Change.UNANALYSED);
-    leader.recent.add(part.indexId(), stored.hash(), touched);
+  /** Leaves the stamps of an outcome that changes nothing, so that no earlier write follows it. */
+  private void touch(WriteOp op, @Nullable Listing stored) {
+    var id = new ListingId(op.indexId(), op.id());
+    WriteOp.Arrival request = requireNonNull(op.arrival());
+    Footprint footprint = leader.footprintOf(id, stored);
+    Footprint.Step step = order.stepOf(op, false, footprint);
+    Stamps stamps;
+    if (stored == null) {
+      stamps = dates.written(request, footprint.stamps(), step.last());
+      leader.missed.note(id, stamps);
+    } else {
+      stamps = dates.touched(request, stored.stamps(), step.last());
+      leader.footprints.log(position(), id, stored.stamps(), step, stamps);
+      written.put(op.id(), stored.withStamps(stamps));
+      edits.add(new Edit.Touch(op.indexId(), stored.hash(), op.id(), stamps));
+      analyses.add(Change.UNANALYSED);
+    }
+    leader.recent.add(op.indexId(), Hashes.of(op.id()), stamps);
+    leader.barriers.raise(id, dates.cameAt());
+  }
+
+  /** A failed condition is true whenever its request came, so it is never late. */
+  private Receipt.Item conflict(WriteOp op, @Nullable Listing stored) {
+    if (op.reportsConflictWith(stored)) {
+      touch(op, stored);
+    } else {
+      leader.barriers.raise(new ListingId(op.indexId(), op.id()), dates.cameAt());
+    }
+    if (op.retriesAfter(stored)) {
+      refused.add(op.chain());
+      retried.add(op.chain());
+    }
+    return Versions.conflict(stored);
+  }
+
+  /** The queries of later deletes were run on the source that its router made, and no other. */
+  private WriteOp rerun(@Nullable Listing stored, WriteOp sent) {
+    return order.deletes().isEmpty() ? reruns.on(stored, sent) : sent;
+  }
+
+  private long position() {
+    return member.log().last().position() + 1;
   }
 
   /** Returns null if the write has to wait. */
@@ -185,7 +223,7 @@ final class Sequencer {
     }
     long hash = Hashes.of(sent.id());
     Listing before = stored(sent, hash);
-    WriteOp op = reruns.on(before, sent);
+    WriteOp op = rerun(before, sent);
     replacedBytes += Rerun.cost(sent);
     var id = new ListingId(op.indexId(), op.id());
     if (decided.add(op.id()) && isOvertaken(id)) {
@@ -193,30 +231,28 @@ final class Sequencer {
       return null;
     }
     if (!op.onlyAsks() && !Versions.allow(op, before)) {
-      leader.barriers.raise(id, dates.cameAt());
-      return Versions.conflict(before);
+      return conflict(op, before);
     }
-    boolean unchanged = op.condition() instanceof Condition.Unchanged;
-    Footprint footprint = leader.footprints.of(id, before);
-    // A script that has changed nothing might have, had it not seen a later write.
-    Verdict verdict = unchanged && !op.isScripted() ? Verdict.IN_TIME : judge(op, footprint);
-    if (verdict == Verdict.VAGUE) {
+    Footprint footprint = leader.footprintOf(id, before);
+    // The rest of a run was judged when it was foreseen.
+    Verdict verdict = rewritesLeft > 0 ? Verdict.IN_TIME : judge(op, footprint);
+    if (verdict == Verdict.SUPERSEDED || (verdict == Verdict.LATE && isStoredCopy(op, before))) {
+      // It is acknowledged with this entry, which follows that of the write that replaces it.
+      return Versions.superseded(op, requireNonNull(before));
+    }
+    if (verdict == Verdict.LATE && op.start() == null && dates.canImprove()) {
       obstacle = Obstacle.VAGUE;
       return null;
     }
-    if (verdict == Verdict.LATE && !ArrivalOrder.isNeedlessCopy(op, before)) {
+    if (verdict == Verdict.LATE) {
       refused.add(op.chain());
-      return order.refusalOf(op, footprint);
+      return Receipt.Item.LATE;
     }
-    if (unchanged) {
-      leader.barriers.raise(id, dates.cameAt());
-      touch(requireNonNull(before), requireNonNull(op.arrival()), Footprint.isPlain(op));
-      return new Receipt.Item(
-          Receipt.Fate.UPDATED, before.version(), before.seqNo(), before.term());
-    }
-    if (verdict != Verdict.IN_TIME) {
-      // It is acknowledged with this entry, which follows those of the writes that replace it.
-      return Versions.superseded(op, requireNonNull(before));
+    if (op.condition() instanceof Condition.Unchanged) {
+      touch(op, before);
+      return before == null || before.deleted()
+          ? Versions.conflict(before)
+          : new Receipt.Item(Receipt.Fate.UPDATED, before.version(), before.seqNo(), before.term());
     }
     if (op.onlyAsks()) {
       return Versions.conflict(before);
@@ -236,7 +272,7 @@ final class Sequencer {
     } else {
       replacedBytes += before == null ? 0 : before.sourceLength();
       Run run = runFrom(op, hash, before, following);
-      CoalescedEdits coalesced = coalesceBefore(op, run, before);
+      CoalescedEdits coalesced = coalesceBefore(op, before);
       owner = owner(run, hash, before, coalesced == null ? 0 : coalesced.edits());
       if (owner == null) {
         return passedOver.contains(op.id()) ? Receipt.Item.DEFERRED : null;
@@ -244,25 +280,27 @@ final class Sequencer {
       rewritesLeft = run.rewrites;
       if (coalesced != null) {
         coalescings.add(coalesced);
+        footprint = coalesced.leaveSteps(position());
         before = coalesced.latest();
         marks =
             marks.withNextSeqNo(op.indexId(), marks.nextSeqNo(op.indexId()) + coalesced.edits());
       }
     }
-    Listing after = versionAfter(before, footprint, op, hash, marks.nextSeqNo(op.indexId()), owner);
+    Footprint.Step step = order.stepOf(op, true, footprint);
+    Stamps stamps = dates.written(op.arrival(), footprint.stamps(), step.last());
+    Listing after = versionAfter(before, stamps, op, hash, marks.nextSeqNo(op.indexId()), owner);
     marks = marks.withNextSeqNo(op.indexId(), after.seqNo() + 1);
     written.put(op.id(), after);
     edits.add(new Edit.Write(after, first));
     analyses.add(op.analysis());
     leader.recent.add(op.indexId(), hash, after.stamps());
-    leader.footprints.log(id, before, footstep(op), after.stamps());
+    leader.footprints.log(position(), id, footprint.stamps(), step, stamps);
     leader.barriers.raise(id, dates.cameAt());
     return new Receipt.Item(
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
   }
 
-  private @Nullable CoalescedEdits coalesceBefore(
-      WriteOp first, Run run, @Nullable Listing before) {
+  private @Nullable CoalescedEdits coalesceBefore(WriteOp first, @Nullable Listing before) {
     if (!leader.queue.hasWaiting()
         || before == null
         || before.deleted()
@@ -270,29 +308,21 @@ final class Sequencer {
       return null;
     }
     var coalesced = new CoalescedEdits(leader, before);
-    coalesced.board(part, dates, first, run.last, marks.nextSeqNo(first.indexId()));
+    coalesced.board(part, dates, first, marks.nextSeqNo(first.indexId()));
     return coalesced;
   }
 
-  private Footprint.Commit commit() {
-    return leader.footprints.commitOf(member.log().last().position() + 1);
+  /** A reindex outlasts footprints, and should go on beside a feed that writes to both indexes. */
+  private static boolean isStoredCopy(WriteOp op, @Nullable Listing stored) {
+    return op.isCopy() && stored != null && stored.hasSource(op.source());
   }
 
   private Footprint footprintOf(WriteOp op, @Nullable Listing stored) {
-    return leader.footprints.of(new ListingId(op.indexId(), op.id()), stored);
-  }
-
-  private Footprint.Step footstep(WriteOp op) {
-    return Footprint.Step.of(op, dates.asked(op.arrival()), commit());
+    return leader.footprintOf(new ListingId(op.indexId(), op.id()), stored);
   }
 
   private Listing versionAfter(
-      @Nullable Listing before,
-      Footprint footprint,
-      WriteOp op,
-      long hash,
-      long seqNo,
-      Owner owner) {
+      @Nullable Listing before, Stamps stamps, WriteOp op, long hash, long seqNo, Owner owner) {
     return new Listing(
         op.indexId(),
         hash,
@@ -304,10 +334,7 @@ final class Sequencer {
         member.group().epoch(),
         op.mappingVersion(),
         owner,
-        dates.written(
-            op.arrival(),
-            before == null ? null : before.stamps(),
-            order.isLast(op.arrival(), footprint)));
+        stamps);
   }
 
   /** Foresees how {@link #decide} will judge the writes to that id which follow an allowed one. */
@@ -319,11 +346,13 @@ final class Sequencer {
     // An edit is searchable when it is acknowledged, so it must not be logged as a new listing.
     while (before != null && !before.deleted() && run.goesOn() && cost < MOST_REPLACED_BYTES) {
       long seqNo = marks.nextSeqNo(op.indexId()) + run.rewrites;
+      Footprint.Step step = order.stepOf(run.last, true, footprint);
+      Stamps stamps = dates.written(run.last.arrival(), footprint.stamps(), step.last());
       Listing latest =
-          versionAfter(replaced, footprint, run.last, hash, seqNo, Owner.of(Owner.NOBODY));
+          versionAfter(replaced, stamps, run.last, hash, seqNo, Owner.of(Owner.NOBODY));
       cost += Rerun.cost(run.following.getFirst());
-      WriteOp next = reruns.on(latest, run.following.getFirst());
-      Footprint left = footprint.after(footstep(run.last), latest.stamps());
+      WriteOp next = rerun(latest, run.following.getFirst());
+      Footprint left = footprint.after(step, stamps);
       if (refused.contains(next.chain()) || !isInTime(next, left)) {
         break;
       }
@@ -331,6 +360,8 @@ final class Sequencer {
         replaced = latest;
         footprint = left;
         run = new Run(next, run.rewrites + 1, rest(run.following));
+      } else if (next.reportsConflictWith(latest) || next.retriesAfter(latest)) {
+        break; // Its conflict leaves stamps, or bears on the writes that follow.
       } else {
         run = new Run(run.last, run.rewrites, rest(run.following));
       }
@@ -389,7 +420,7 @@ final class Sequencer {
       }
       bytes += before == null ? 0 : before.sourceLength();
       bytes += Rerun.cost(op);
-      op = reruns.on(before, op);
+      op = rerun(before, op);
       if (Versions.allow(op, before)
           && isInTime(op, footprintOf(op, before))
           && !isWordless(op, before)) {
@@ -412,12 +443,12 @@ final class Sequencer {
     WriteOp op = run.last;
     Placer placer = isWordless(op, before) ? Placer.BY_HASH : member.host.parts.placer();
     Placer.Step step = stepOf(op, hash, before);
-    long position = member.log().last().position() + 1;
+
     int server =
         placer.admit(
             new Placer.Write(
                 member.id,
-                position,
+                position(),
                 marks.nextSeqNo(op.indexId()) + riders + run.rewrites,
                 candidates,
                 step,

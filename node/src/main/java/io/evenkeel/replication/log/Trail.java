@@ -1,7 +1,6 @@
 package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.Trace;
-import io.evenkeel.replication.log.Footprint.Commit;
 import io.evenkeel.replication.log.Footprint.Step;
 import java.util.ArrayDeque;
 
@@ -20,7 +19,7 @@ public final class Trail {
   /** Keeps those that follow that position. */
   void add(Trace.Sent sent, long after) {
     for (Trace trace : sent.traces()) {
-      if (trace.position() > after) {
+      if (trace.position() > after && trace.asked().isBounded()) {
         kept.add(new Kept(trace, sent.clockNanos(), sent.sentAfterNanos()));
         bytes += trace.bytes();
       }
@@ -40,14 +39,14 @@ public final class Trail {
   void handTo(Footprints footprints, long clockOffset) {
     for (Kept each : kept) {
       Trace trace = each.trace;
-      long sentAfter = each.sentAfterNanos + clockOffset;
+      long lost = Math.max(0, each.clockNanos - each.sentAfterNanos - clockOffset);
       var step =
           new Step(
               trace.fields(),
               trace.plain(),
-              trace.creates(),
-              trace.asked().heldFor(Math.max(0, each.clockNanos - sentAfter)),
-              new Commit(trace.position(), sentAfter));
+              trace.last(),
+              trace.asked().earlierBy(lost),
+              trace.after().loggedAt() - lost);
       footprints.add(trace.id(), trace.before(), step, trace.after());
     }
     kept.clear();

@@ -1,6 +1,5 @@
 package io.evenkeel.rest.document;
 
-import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.ApiException;
 import java.util.Locale;
@@ -39,7 +38,6 @@ sealed interface ActionResult {
   static ActionResult of(String index, WriteResult result, byte @Nullable [] shownSource) {
     return switch (result) {
       case WriteResult.Failed failed -> new Failed(failed.toException());
-      case WriteResult.PartlySuperseded _ -> new Failed(WriteErrors.LATE.toException());
       case WriteResult.Written(
               WriteResult.Effect effect,
               long version,

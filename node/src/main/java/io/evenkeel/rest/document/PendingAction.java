@@ -28,9 +28,11 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
+import io.evenkeel.wire.Hashes;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.util.List;
+import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingAction {
   private static final String NOOP = "noop";
 
-  /** So often a script or a scoped user's write starts again, when others keep coming between. */
+  /** So often a write that has no conflict to report starts again, when others come between. */
   private static final int MOST_NEW_BASES = 200;
 
   private final @Nullable SourceFilter shownByDefault;
@@ -50,11 +52,14 @@ final class PendingAction {
   private @Nullable SourceFilter shown;
   private boolean upserts;
 
-  /** Those that an update sets. */
+  /** Those that an update has read or written. */
   private @Nullable Fields fields;
 
-  /** Those that it leaves out, since later updates have set them. */
-  private @Nullable Fields superseded;
+  /** The version that an update was last based on, which may be {@link WriteOp#NO_LISTING}. */
+  private Condition.@Nullable IfSeqNo read;
+
+  /** An outcome that rests on that version, while its leader is asked to confirm it. */
+  private @Nullable ActionResult unconfirmed;
 
   /** The listing that an update was last based on. */
   private byte @Nullable [] base;
@@ -69,9 +74,7 @@ final class PendingAction {
   private boolean onlyAdds;
   private int newBases;
   private boolean refusedByMapping;
-  private boolean confirmsNoop;
-  private boolean settled;
-  private boolean settledAsNoop;
+
   private int lostRaces;
   private long judgedVersion;
   private long nowMillis;
@@ -171,8 +174,6 @@ final class PendingAction {
 
   /** Notes the index that the action's name or alias stands for. */
   void aimAt(OpenIndex meant) {
-    settled &= index != null && index.id() == meant.id();
-    settledAsNoop &= settled;
     index = meant;
   }
 
@@ -197,10 +198,14 @@ final class PendingAction {
 
   /**
    * Whether it can be sent together with an earlier job of its id. Their order must not matter, and
-   * the leader must be likely to base each on the last.
+   * the leader must be likely to base each on the last. A fence would judge each without the
+   * others.
    */
   boolean mayAccompany(PendingAction earlier) {
-    return isPlainAddition() && earlier.isPlainAddition() && upserts == earlier.upserts;
+    return isPlainAddition()
+        && earlier.isPlainAddition()
+        && upserts == earlier.upserts
+        && index().fence() == null;
   }
 
   private boolean isPlainAddition() {
@@ -218,6 +223,12 @@ final class PendingAction {
         : action.retries();
   }
 
+  /** Whether later writes of its id should wait for it, since it would start again after each. */
+  boolean needsATurn() {
+    return lostRaces + newBases > 0
+        || (!scripted && (isUpdate() ? action.retries() > 0 : readsFirst()));
+  }
+
   /** Takes the listing as it has been read from that index. */
   void baseOn(ReadResult stored, OpenIndex from, Indexes indexes) {
     Fence fence = from.fence();
@@ -230,29 +241,42 @@ final class PendingAction {
     if (isUpdate()) {
       index = from;
       nowMillis = indexes.nowMillis();
-      baseOn(fenced == null ? stored : fenced.shown(), indexes.groupsConfirmNoops());
+      baseOn(fenced == null ? stored : fenced.shown());
     }
   }
 
-  /**
-   * Turns an update into a write that holds only if the listing is still as it was read.
-   *
-   * @param groupsConfirmNoops whether one that changes nothing can be such a write too. Otherwise
-   *     it rests on its read
-   */
-  void baseOn(ReadResult stored, boolean groupsConfirmNoops) {
-    // It has no conflict to report, so it goes on by reads once its retries are spent.
-    confirmsNoop = groupsConfirmNoops && lostRaces <= mostRetries();
-    base = stored instanceof ReadResult.Found found ? found.listing().source() : null;
+  /** Turns an update into a write that holds only if the listing is still as it was read. */
+  void baseOn(ReadResult stored) {
+    Listing found = stored instanceof ReadResult.Found(Listing listing) ? listing : null;
+    base = found == null ? null : found.source();
+    read = found == null ? WriteOp.NO_LISTING : new Condition.IfSeqNo(found.seqNo(), found.term());
+    unconfirmed = null;
+    concerns(null, false);
     withUpdate(base == null ? 0 : base.length, changes -> baseOn(stored, changes));
   }
 
-  private void baseOn(ReadResult stored, Update whole) {
-    Update changes = superseded == null || base == null ? whole : whole.without(superseded);
+  /** Notes the keys that an update concerns. A condition or a filter rests on all of them. */
+  private void concerns(@Nullable Collection<String> keys, boolean adds) {
+    if (!(action.condition() instanceof Condition.None)) {
+      fields = Fields.of(null, false, null);
+      return;
+    }
+    boolean filtered = fenced != null && fenced.fence().hasFilter();
+    byte[] body = action.body().toArray();
+    String context = action.options() + (fenced == null ? "" : fenced.fence().scope().user());
     fields =
-        action.condition() instanceof Condition.None
-            ? changes.fields()
-            : changes.fields().notPlain();
+        Fields.of(
+            filtered ? null : keys,
+            adds && (!filtered || rerun != null),
+            Hashes.of(body, 0, body.length) ^ Hashes.of(context));
+  }
+
+  private void baseOn(ReadResult stored, Update changes) {
+    boolean asUpsert = changes.changes().equals(changes.upsert());
+    if (changes.script() == null && (base != null || asUpsert)) {
+      concerns(changes.changes().propertyStream().map(Map.Entry::getKey).toList(), false);
+      fields = asUpsert ? Objects.requireNonNull(fields).asUpsert() : fields;
+    }
     switch (stored) {
       case ReadResult.Unconfirmed _ -> throw ReadEndpoints.unconfirmed(action.id());
       case ReadResult.Found(Listing listing) -> change(changes, listing);
@@ -289,7 +313,7 @@ final class PendingAction {
       after = changes.applyTo(Json.parseObject(before), index().schema());
     } else {
       ScriptedEdit made = edit(changes.script(), listing.version(), Json.parseObject(before));
-      fields = changes.withUpsert(made.fields());
+
       if (made.deletes()) {
         source = null;
         return;
@@ -302,11 +326,9 @@ final class PendingAction {
           rerun = fenced.confined(rerun, made.edit().touched());
         }
       }
+      concerns(made.edit().touched(), onlyAdds && made.addsTo(Json.parseObject(before)));
     }
-    if (after == null && confirmsNoop) {
-      source = null;
-      condition = new Condition.Unchanged(new Condition.IfSeqNo(listing.seqNo(), listing.term()));
-    } else if (after == null) {
+    if (after == null) {
       outcome = noop(listing.version(), listing.seqNo(), listing.term());
     } else {
       source = Bytes.of(after).atMost(Limits.LISTING_BYTES, "the updated listing").toArray();
@@ -390,30 +412,31 @@ final class PendingAction {
     return schema.sources().checkLeniently(source);
   }
 
-  /** Ends the job, unless it is an update that lost a race and may start again. */
+  /** Ends the job, unless it has lost a race and may start again. */
   void finish(WriteResult result) {
-    boolean unchanged = condition instanceof Condition.Unchanged;
-    if (unchanged && result instanceof WriteResult.Written stored) {
-      outcome = noop(stored.version(), stored.seqNo(), stored.term());
-    } else if (result instanceof WriteResult.PartlySuperseded(Fields more)) {
-      superseded = superseded == null ? more : Fields.union(List.of(superseded, more));
-    } else if (!isUpdate() && result.equals(WriteErrors.OTHER_BASIS)) {
+    boolean again =
+        isUpdate() ? result.isConflict() && retries() : result.equals(WriteErrors.OTHER_BASIS);
+    if (again && isUpdate() && unconfirmed == null) {
+      lostRaces++;
+    } else if (again) {
       if (++newBases > MOST_NEW_BASES) {
         fail(
             ApiException.overloaded(
                 "the listing was not written: another write came before each try"));
       }
-    } else if (isUpdate()
-        && (unchanged || lostRaces < mostRetries())
-        && result instanceof WriteResult.Failed failed
-        && failed.status() == 409) {
-      lostRaces++;
+    } else if (unconfirmed != null
+        && (result instanceof WriteResult.Written || result.isConflict())) {
+      outcome = unconfirmed;
     } else {
-      boolean unstored =
-          result instanceof WriteResult.Written written
-              && written.effect() == WriteResult.Effect.NOOP;
-      outcome = ActionResult.of(index().name(), result, show(unstored ? base : source));
+      outcome = ActionResult.of(index().name(), result, show(source));
     }
+  }
+
+  private boolean retries() {
+    if (!isUpdate()) {
+      return fenced != null;
+    }
+    return unconfirmed == null ? lostRaces < mostRetries() : unconfirmed.status() != 409;
   }
 
   /** Ends a job that was never sent, so whatever else is in doubt, the write was not applied. */
@@ -444,35 +467,35 @@ final class PendingAction {
     return refusedByMapping;
   }
 
+  /** Whether an update has just ended by what it read, which no leader has judged. */
+  boolean restsOnItsRead() {
+    return read != null && outcome != null && outcome.status() != 403 && passingFailure() == 0;
+  }
+
   /**
-   * Whether an update has been judged by a read alone, which an earlier write might yet outdate.
+   * Reopens such an update as a write that stores only stamps. The outcome holds if no earlier
+   * write has changed the listing and no later one is in its way, and no earlier one then follows.
+   * A failed condition holds anyway.
    */
-  boolean restsOnUnsettledRead() {
-    return isNoop()
-        ? !settledAsNoop
-        : isUpdate()
-            && !settled
-            && outcome != null
-            && outcome.status() != 403
-            && passingFailure() == 0;
-  }
-
-  boolean isNoop() {
-    return outcome instanceof ActionResult.Done done && done.result().equals(NOOP);
-  }
-
-  /** Notes that the earlier writes to its id are settled, or else why they are not. */
-  void settled(WriteResult.@Nullable Failed failure, boolean asNoop) {
-    settled = failure == null;
-    settledAsNoop = settled && asNoop;
-    if (failure != null) {
-      fail(failure.toException());
+  void askForConfirmation(OpenIndex index) {
+    unconfirmed = outcome();
+    if (unconfirmed instanceof ActionResult.Failed) {
+      concerns(null, false);
     }
+    Condition.IfSeqNo version =
+        unconfirmed.status() == 409 && action.condition() instanceof Condition.IfSeqNo wanted
+            ? wanted
+            : Objects.requireNonNull(read);
+    reopen();
+    source = null;
+    condition = new Condition.Unchanged(version);
+    checked = WriteOp.delete(index.id(), index.info().mappingVersion(), action.id(), condition);
   }
 
   /** Lets go of an update's listing, and returns the size of what its outcome still shows of it. */
   int forgetListing() {
     base = null;
+    read = null;
     fenced = null;
     rerun = null;
     source = isUpdate() ? null : source;
@@ -508,17 +531,13 @@ final class PendingAction {
     return newFields;
   }
 
-  Fields fields() {
-    return Objects.requireNonNull(fields);
-  }
-
   WriteOp op(WriteOp.Arrival request) {
     WriteOp op = Objects.requireNonNull(checked);
     if (condition instanceof Condition.External) {
       // The version gives its order.
-      return op.arrived(new WriteOp.Arrival(request.nanos(), false, request.heldNanos()));
+      return op.arrived(WriteOp.Arrival.of(request.request(), false));
     }
-    return op.arrived(isUpdate() ? request.setting(fields()) : request);
+    return op.arrived(readsFirst() ? request.afterReading(fields, retries()) : request);
   }
 
   ActionResult outcome() {

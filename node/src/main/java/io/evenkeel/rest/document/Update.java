@@ -7,8 +7,6 @@ import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.query.script.ScriptText;
 import io.evenkeel.query.script.UpdateScript;
 import io.evenkeel.replication.Condition;
-import io.evenkeel.replication.Fields;
-import io.evenkeel.replication.Fields.Upsert;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
@@ -88,31 +86,6 @@ record Update(
     return SourceMerge.merge(listing, changes, schema) || !detectsNoop
         ? StrictJson.bytes(listing)
         : null;
-  }
-
-  /** Until a script has run, they are all. */
-  Fields fields() {
-    return withUpsert(script == null ? Fields.of(changes) : Fields.touched(null, script.family()));
-  }
-
-  Fields withUpsert(Fields fields) {
-    return upsert == null
-        ? fields
-        : fields.upserting(
-            script == null && changes.equals(upsert) ? Upsert.THE_SAME : Upsert.ANOTHER);
-  }
-
-  /** The same for a listing that exists, but that it leaves those fields as they are. */
-  Update without(Fields fields) {
-    ObjectNode rest = fields.removedFrom(changes);
-    return new Update(
-        rest,
-        script,
-        scriptsUpsert,
-        changes.equals(upsert) ? rest : upsert,
-        detectsNoop,
-        shown,
-        condition);
   }
 
   byte @Nullable [] upsertSource() {

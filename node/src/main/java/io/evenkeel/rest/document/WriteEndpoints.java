@@ -33,9 +33,15 @@ public final class WriteEndpoints {
   private final DocumentClient documents;
   private final Refresher refresher;
   private final Traffic traffic;
+  private final ReadTurns turns;
 
   public WriteEndpoints(
-      Indexes indexes, DocumentClient documents, Refresher refresher, Traffic traffic) {
+      Indexes indexes,
+      DocumentClient documents,
+      Refresher refresher,
+      Traffic traffic,
+      ReadTurns turns) {
+    this.turns = turns;
     this.indexes = indexes;
     this.documents = documents;
     this.refresher = refresher;
@@ -66,13 +72,11 @@ public final class WriteEndpoints {
         route("bulk", this::bulk)
             .on("PUT POST", "/_bulk", "/{index}/_bulk")
             .params(SourceFilter.PARAMETERS)
-            .streamed()
             .body(Limits.BULK_BYTES),
         // Only for the admin, since it passes over the mapping's rules.
         Route.blocking("restore", Role.ADMIN, this::restore)
             .dated()
             .on("POST", "/{index}/_restore")
-            .streamed()
             .body(Limits.BULK_BYTES));
   }
 
@@ -113,9 +117,11 @@ public final class WriteEndpoints {
       throw ApiException.overloaded("too many writes are waiting; none of this bulk was applied");
     }
     var arrived = WriteOp.Arrival.of(request.arrived(), true);
+    var writer = new Writer(indexes, documents, null, request.permit(), arrived, request.memory());
     List<ActionResult> outcomes =
-        new Writer(indexes, documents, null, request.permit(), arrived, request.memory())
-            .apply(actions, shown);
+        actions.size() == 1
+            ? List.of(writer.applyInTurn(actions.getFirst(), shown, turns))
+            : writer.apply(actions, shown);
     for (ActionResult outcome : outcomes) {
       if (outcome instanceof ActionResult.Failed failed) {
         request.audit().noted(failed.error());

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Errors;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.DocumentClient;
-import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
@@ -20,9 +19,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -68,6 +65,11 @@ final class Writer {
   /** By id, the date that its write carries. */
   private Function<String, WriteOp.Arrival> dates;
 
+  /** Null unless it has a single action, which takes its turn among the router's others. */
+  private @Nullable ReadTurns turns;
+
+  private @Nullable Runnable endOfTurn;
+
   /** Takes the one index to write to, or null to find or create each action's by name. */
   Writer(
       Indexes indexes,
@@ -91,6 +93,18 @@ final class Writer {
   Writer startedAt(Function<String, Stamps> startById) {
     dates = id -> arrival.startedAt(startById.apply(id));
     return this;
+  }
+
+  /** Returns the outcome of a request's only action. */
+  ActionResult applyInTurn(Action action, @Nullable SourceFilter shown, ReadTurns routers) {
+    turns = routers;
+    try {
+      return apply(List.of(action), shown).getFirst();
+    } finally {
+      if (endOfTurn != null) {
+        endOfTurn.run();
+      }
+    }
   }
 
   /** Returns one outcome per action, in order. */
@@ -304,6 +318,7 @@ final class Writer {
 
   /** Takes on the first of the jobs, or all. Returns false if it has met a change to the index. */
   private boolean attempt(OpenIndex index, List<PendingAction> jobs) {
+    awaitTurn(index, jobs.getFirst());
     // Before an update is judged by a listing that lacks the failed write.
     setbacks.holdBack(slice);
     List<PendingAction> updates =
@@ -335,6 +350,16 @@ final class Writer {
     }
   }
 
+  private void awaitTurn(OpenIndex index, PendingAction job) {
+    if (turns == null || endOfTurn != null) {
+      return;
+    } else if (job.needsATurn()) {
+      endOfTurn = turns.take(index.id(), job.action().id());
+    } else if (job.readsFirst()) {
+      turns.await(index.id(), job.action().id());
+    }
+  }
+
   private boolean checkAndSend(
       OpenIndex index, List<PendingAction> jobs, List<PendingAction> updates) {
     List<PendingAction> first = checkSome(index, jobs);
@@ -359,51 +384,17 @@ final class Writer {
       List<PendingAction> updates) {
     boolean grows = first.stream().anyMatch(job -> job.newFields() != null);
     boolean meant = first.stream().allMatch(this::mapNewFields);
-    Set<PendingAction> unsure =
-        updates.stream()
-            .filter(PendingAction::restsOnUnsettledRead)
-            .collect(Collectors.toCollection(LinkedHashSet::new));
-    Map<Boolean, List<PendingAction>> byNoop =
-        unsure.stream().collect(Collectors.partitioningBy(PendingAction::isNoop));
-    unsure.forEach(PendingAction::reopen);
-    if (!confirmRefusals(index, jobs, grows)
-        || !meant
-        || !byNoop.entrySet().stream()
-            .allMatch(each -> settle(index, each.getValue(), each.getKey()))) {
-      return false;
+    boolean current = confirmRefusals(index, jobs, grows) && meant;
+    Set<PendingAction> sent = updates.isEmpty() ? Set.of() : Set.copyOf(first);
+    for (PendingAction job : updates) {
+      if (job.restsOnItsRead() && current && sent.contains(job)) {
+        job.askForConfirmation(index);
+      } else if (job.restsOnItsRead()) {
+        job.reopen();
+      }
     }
     setbacks.holdBack(slice);
-    return send(index, stillOpen(first).stream().filter(job -> !unsure.contains(job)).toList());
-  }
-
-  /**
-   * An update that ends without a write has no place in the log, and its read passes over earlier
-   * writes of unknown outcome. So those are settled, and it starts again. Only a noop gives its
-   * date, since no other request has to give way to a refused one. Returns false if it has met a
-   * change to the index.
-   */
-  private boolean settle(OpenIndex index, List<PendingAction> updates, boolean noops) {
-    if (updates.isEmpty()) {
-      return true;
-    }
-    Map<Integer, List<String>> idsByGroup =
-        updates.stream()
-            .map(job -> job.action().id())
-            .collect(Collectors.groupingBy(indexes::groupOf));
-    WriteOp.Arrival date =
-        noops
-            ? arrival.setting(Fields.union(updates.stream().map(PendingAction::fields).toList()))
-            : null;
-    Map<Integer, WriteResult.Failed> failures =
-        documents.settle(index.id(), idsByGroup, date, permit).join();
-    if (failures.values().stream().anyMatch(failed -> showsChange(index, failed))) {
-      return false;
-    }
-    var failuresById = new HashMap<String, WriteResult.@Nullable Failed>();
-    idsByGroup.forEach(
-        (group, ids) -> ids.forEach(id -> failuresById.put(id, failures.get(group))));
-    updates.forEach(job -> job.settled(failuresById.get(job.action().id()), noops));
-    return true;
+    return current && send(index, stillOpen(first));
   }
 
   private boolean showsChange(OpenIndex index, WriteResult result) {

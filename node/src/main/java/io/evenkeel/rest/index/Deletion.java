@@ -32,25 +32,16 @@ final class Deletion implements AutoCloseable {
   /** The seal of a deletion that a write has passed stays, so that none passes its next try. */
   private static final Duration NEXT_TRY = Duration.ofSeconds(2);
 
-  /**
-   * Lets a deletion take the writes of its first half second, so that it seldom needs a second try
-   * under a feed. It is off because one of those may be from the deleting client, if that has given
-   * up behind a proxy. Turn it on, on the routers, if programs delete indexes under a feed and do
-   * not retry a 503. See journal/deleting-an-index.md.
-   */
-  private final Duration grace =
-      Duration.ofMillis(Boolean.getBoolean("evenkeel.deleteUnderFeeds") ? 500 : 0);
-
   private final Coordination coordination;
   private final DocumentClient documents;
-  private final Arrived request;
+  private final WriteOp.Arrival request;
   private @Nullable Seal seal;
   private volatile boolean announcing;
 
   Deletion(Coordination coordination, DocumentClient documents, Arrived request) {
     this.coordination = coordination;
     this.documents = documents;
-    this.request = request;
+    this.request = WriteOp.Arrival.of(request, true);
   }
 
   /**
@@ -61,7 +52,7 @@ final class Deletion implements AutoCloseable {
     if (!indexIds.isEmpty()) {
       announcing = true;
       Permit wanted = permit.and(() -> announcing ? Permit.State.HOLDS : Permit.State.ENDED);
-      var _ = documents.confirm(Seal.of(0, indexIds), arrival(0), Set.of(), wanted);
+      var _ = documents.confirm(Seal.of(0, indexIds), request, Set.of(), wanted);
     }
   }
 
@@ -76,10 +67,6 @@ final class Deletion implements AutoCloseable {
 
   private static boolean isBeingRestored(@Nullable IndexInfo index) {
     return index != null && !OpenIndex.of(index).isWhole();
-  }
-
-  private WriteOp.Arrival arrival(long graceNanos) {
-    return new WriteOp.Arrival(request.nanos() + graceNanos, true, request.heldNanos());
   }
 
   /**
@@ -111,13 +98,11 @@ final class Deletion implements AutoCloseable {
 
   /** A silent group may be cut off with another router, and acknowledging writes. */
   private void requireNoLaterWrite(Seal standing, Permit permit) {
-    long waited = Platform.nanoTime() - request.nanos() + request.heldNanos();
-    WriteOp.Arrival since = arrival(waited <= grace.toNanos() ? grace.toNanos() : 0);
     var answer = new CompletableFuture<Answer>();
     Permit awaited = permit.and(() -> answer.isDone() ? Permit.State.ENDED : Permit.State.HOLDS);
     var _ =
         documents
-            .confirm(standing, since, groupsStoppedSince(since.earliestNanos()), awaited)
+            .confirm(standing, request, groupsStoppedSince(request.earliestNanos()), awaited)
             .whenComplete((_, failure) -> answer.complete(Answer.of(failure)));
     Answer found = Platform.orElse(answer, Answer.SILENT, Seal.PATIENCE).join();
     if (found == Answer.CONFIRMED) {

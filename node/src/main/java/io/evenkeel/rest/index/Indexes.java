@@ -14,7 +14,6 @@ import io.evenkeel.map.Intent;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Wish;
 import io.evenkeel.replication.Condition.NoIndex;
-import io.evenkeel.replication.Condition.Unchanged;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Coordination;
@@ -102,10 +101,6 @@ public final class Indexes {
 
   public long nowMillis() {
     return clock.millis();
-  }
-
-  public boolean groupsConfirmNoops() {
-    return coordination.map().featureLevel() >= Unchanged.LEVEL;
   }
 
   /**
@@ -356,7 +351,7 @@ public final class Indexes {
       Function<OpenIndex, List<Wish>> wishes,
       Arrived request,
       Permit permit) {
-    if (meanings.mayHaveChangedSince(request.nanos() - request.heldNanos())) {
+    if (meanings.mayHaveChangedSince(request.earliestNanos())) {
       List<Wish> all = selected.stream().map(wishes).flatMap(List::stream).toList();
       if (!all.isEmpty()) {
         coordination.requireInTime(Intent.asking(request, all), permit);

@@ -87,6 +87,9 @@ public final class ByQuery implements TaskWork {
   /** When the request came, on each group's clock. */
   private Map<Integer, Stamps> starts = Map.of();
 
+  /** Completes once it has those, or has failed. */
+  private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+
   /**
    * The index that a reindex writes to. If there is none at its start, its first write makes it.
    */
@@ -189,7 +192,9 @@ public final class ByQuery implements TaskWork {
       tasks.run(this);
       return tally.response();
     }
+
     Tasks.Started task = tasks.start(this, http.permit());
+    started.join(); // So that what its client writes next is logged after its start.
     http.audit().goesOnAs(task.id(), () -> awaitEnd(task));
     return RestResponse.ok(Json.object().put("task", task.id()));
   }
@@ -219,9 +224,7 @@ public final class ByQuery implements TaskWork {
     String doing = "";
     List<OpenIndex> read = sources.stream().map(MatchPages::index).toList();
     try {
-      if (!sources.isEmpty()) {
-        starts = refresher.showEarlierWrites(read, deletes(), arrival, permit(task));
-      }
+      start(read, task);
       for (MatchPages matches : sources) {
         doing = matches.index().name();
         if (mayGoOn(task)) {
@@ -242,6 +245,18 @@ public final class ByQuery implements TaskWork {
       }
     }
     return tally.result().toString();
+  }
+
+  private void start(List<OpenIndex> read, Task task) {
+    try {
+      if (!read.isEmpty()) {
+        starts = refresher.settleEarlierWrites(read, deletes(), arrival, permit(task));
+        started.complete(true);
+        refresher.showEarlierWrites(read);
+      }
+    } finally {
+      started.complete(true);
+    }
   }
 
   private List<Refresher.Delete> deletes() {

@@ -3,11 +3,9 @@ package io.evenkeel.rest.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.http.Json;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.ReadResult;
-import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
@@ -16,7 +14,6 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.testing.SmallHeap;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +39,7 @@ class PendingActionTest {
 
   @Test
   void anUpdateIsMergedAfterLosingASlowRaceOverOtherFields() {
-    Fields rivals = Fields.of(Json.MAPPER.createObjectNode().put("views", 1));
+    Fields rivals = Fields.of(List.of("views"), false, null);
     var sent = new ArrayList<WriteOp>();
     var cluster =
         new PlayedCluster(
@@ -51,7 +48,7 @@ class PendingActionTest {
               if (sent.size() == 1) {
                 return new WriteResult.Failed(409, "conflict", "it lost a race");
               }
-              return op.fields() == null || op.fields().overlap(rivals)
+              return op.fields() == null || !op.fields().commutesWith(rivals)
                   ? WriteErrors.LATE
                   : new WriteResult.Written(WriteResult.Effect.UPDATED, 2, 2, 1, 3);
             },
@@ -66,65 +63,6 @@ class PendingActionTest {
 
     assertThat(results.getFirst()).as("the update's outcome").isInstanceOf(ActionResult.Done.class);
     assertThat(sent).allMatch(op -> op.arrival().yields());
-  }
-
-  @Test
-  void anUpdateLeavesOutTheFieldsThatLaterOnesHaveSetAndNeedsNoRetryForThat() {
-    var sent = new ArrayList<String>();
-    var later = new ArrayDeque<>(List.of("at", "views"));
-    var cluster =
-        new PlayedCluster(
-            op -> {
-              sent.add(new String(op.source(), UTF_8));
-              return later.isEmpty()
-                  ? new WriteResult.Written(WriteResult.Effect.UPDATED, 2, 2, 1, 3)
-                  : new WriteResult.PartlySuperseded(
-                      Fields.of(Json.MAPPER.createObjectNode().put(later.remove(), 0)));
-            },
-            _ -> found("{\"pay\":1,\"at\":1,\"views\":1}"));
-
-    assertThat(update(cluster, "{\"doc\": {\"pay\": 9, \"at\": 9, \"views\": 9}}").result())
-        .isEqualTo("updated");
-    assertThat(sent).hasSize(3).endsWith("{\"pay\":9,\"at\":1,\"views\":1}");
-  }
-
-  @Test
-  void aSupersededUpdateShowsTheStoredListing() {
-    var cluster =
-        new PlayedCluster(
-            _ -> new WriteResult.Written(WriteResult.Effect.NOOP, 1, Versions.NO_SEQ_NO, 1, 3),
-            _ -> found("{\"pay\":1}"));
-
-    ActionResult.Done done = update(cluster, "{\"doc\": {\"pay\": 9}, \"_source\": true}");
-
-    assertThat(done.status()).isEqualTo(200);
-    assertThat(done.result()).isEqualTo("noop");
-    assertThat(done.source()).asString(UTF_8).isEqualTo("{\"pay\":1}");
-  }
-
-  @Test
-  void onlyAnUpdateThatSetsItsFieldsWhateverIsStoredIsPlain() {
-    assertThat(afterReading("{\"doc\": {\"pay\": 2}}").fields().plain()).isTrue();
-    assertThat(
-            afterReading("{\"doc\": {\"pay\": 2}, \"if_seq_no\": 1, \"if_primary_term\": 1}")
-                .fields()
-                .plain())
-        .isFalse();
-    for (boolean same : List.of(false, true)) {
-      PendingAction upsert =
-          afterReading(
-              "{\"doc\": {\"pay\": 2}, \"upsert\": {\"pay\": %d}}".formatted(same ? 2 : 0));
-      assertThat(upsert.fields().upsert())
-          .isEqualTo(same ? Fields.Upsert.THE_SAME : Fields.Upsert.ANOTHER);
-    }
-  }
-
-  private static ActionResult.Done update(PlayedCluster cluster, String update) {
-    cluster.createIndex("jobs", "{}");
-    cluster.define("jobs", "{\"mappings\": {\"dynamic\": false}}");
-    Bytes body = Bytes.of(update.getBytes(UTF_8));
-    var action = new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 0);
-    return (ActionResult.Done) cluster.apply(List.of(action)).getFirst();
   }
 
   private static ReadResult found(String source) {
@@ -150,7 +88,7 @@ class PendingActionTest {
     var job =
         new PendingAction(
             new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 0), null);
-    job.baseOn(found("{\"pay\": 1}"), true);
+    job.baseOn(found("{\"pay\": 1}"));
     assertThat(job.isOpen()).isTrue();
     return job;
   }

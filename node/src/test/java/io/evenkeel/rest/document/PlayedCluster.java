@@ -25,6 +25,7 @@ import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Meanings;
+import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.runtime.MemoryBudget;
@@ -247,7 +248,7 @@ final class PlayedCluster {
     noting = meanwhile;
   }
 
-  /** The ids that were settled with a request's date. */
+  /** The ids that outcomes have left their stamps on. */
   List<Object> touched() {
     return touched;
   }
@@ -294,14 +295,16 @@ final class PlayedCluster {
   }
 
   void showEarlierWrites(List<String> names) {
-    new Refresher(documents(), null, coordination())
-        .showEarlierWrites(
-            names.stream().map(name -> rewrites(name).index()).toList(),
-            names.stream()
-                .map(name -> new Refresher.Delete(index(name).id(), DeleteQuery.ANY))
-                .toList(),
-            TASK,
-            Permit.ALWAYS);
+    var refresher = new Refresher(documents(), null, coordination());
+    List<OpenIndex> read = names.stream().map(name -> rewrites(name).index()).toList();
+    refresher.settleEarlierWrites(
+        read,
+        names.stream()
+            .map(name -> new Refresher.Delete(index(name).id(), DeleteQuery.ANY))
+            .toList(),
+        TASK,
+        Permit.ALWAYS);
+    refresher.showEarlierWrites(read);
   }
 
   Indexes indexes() {
@@ -332,12 +335,6 @@ final class PlayedCluster {
   private Object answer(String method, Object[] arguments) {
     return switch (method) {
       case "write" -> ((List<?>) arguments[0]).stream().map(op -> admit((WriteOp) op)).toList();
-      case "settle" -> {
-        if (arguments[2] != null) {
-          ((Map<?, ?>) arguments[1]).values().forEach(ids -> touched.addAll((List<?>) ids));
-        }
-        yield settling.get();
-      }
       case "settleAll" -> {
         queried.add(arguments[0]);
         yield starts();
@@ -356,7 +353,10 @@ final class PlayedCluster {
     return Map.of(0, START);
   }
 
-  /** A noop's write settles the earlier ones, and conflicts if one of those then commits. */
+  /**
+   * The write of an outcome that changes nothing settles the earlier ones, and conflicts if one of
+   * those then commits.
+   */
   private WriteResult confirmNoop(WriteOp op, Condition.IfSeqNo version) {
     ReadResult read = reads.apply(op.id());
     WriteResult.Failed failure = settling.get().get(0);
@@ -364,7 +364,7 @@ final class PlayedCluster {
       return failure;
     }
     if (!read.equals(reads.apply(op.id()))) {
-      return Versions.result(op, Versions.conflict(null), 3);
+      return new WriteResult.Failed(409, "conflict", "it lost a race");
     }
     touched.add(op.id());
     return new WriteResult.Written(
@@ -401,7 +401,7 @@ final class PlayedCluster {
   }
 
   private WriteResult admit(WriteOp op, Condition.NoIndex missing) {
-    long cameNanos = op.arrival().nanos();
+    long cameNanos = op.arrival().latestNanos();
     List<String> key = List.of(missing.name(), op.id());
     if (missing.deletes()) {
       noting.run();

@@ -45,12 +45,13 @@ class UnloggedOutcomesTest {
   }
 
   @Test
-  void aNoopHasNoConflictHoweverOftenOtherFieldsChange() {
+  void aNoopHasNoConflictThoughOtherFieldsChangeAgainAndAgain() {
     var views = new AtomicInteger();
     cluster.onSettling(
         () -> {
-          String source = "{\"open\":true,\"views\":%d}".formatted(views.incrementAndGet());
-          stored = new ReadResult.Found(listing("a", source));
+          if (views.incrementAndGet() < 100) {
+            stored = new ReadResult.Found(listing("a", "{\"open\":true,\"views\":" + views + "}"));
+          }
           return Map.of();
         });
 
@@ -76,14 +77,16 @@ class UnloggedOutcomesTest {
   }
 
   @Test
-  void onlyANoopMakesEarlierRequestsGiveWay() {
+  void everyOutcomeMakesEarlierRequestsGiveWay() {
     assertThat(update("{\"open\": true}", new Condition.IfSeqNo(0, 1)).status()).isEqualTo(409);
     cluster.define("jobs", "{\"mappings\": {\"properties\": {\"pay\": {\"type\": \"long\"}}}}");
     assertThat(update("{\"pay\": \"lots\"}", Condition.NONE).status()).isEqualTo(400);
-    assertThat(cluster.touched()).isEmpty();
-
     assertThat(reopen().status()).isEqualTo(200);
-    assertThat(cluster.touched()).containsExactly("a");
+    stored = ReadResult.ABSENT;
+    assertThat(reopen().status()).isEqualTo(404);
+
+    assertThat(cluster.touched()).containsExactly("a", "a", "a", "a");
+    assertThat(sent).isEmpty();
   }
 
   @Test

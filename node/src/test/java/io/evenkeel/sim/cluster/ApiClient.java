@@ -2,6 +2,7 @@ package io.evenkeel.sim.cluster;
 
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.http.SimHttp.Call;
+import io.evenkeel.runtime.Address;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -38,7 +39,7 @@ final class ApiClient {
   /** Calls one of the two, once: {@code broken} if the router dies or the client hangs up. */
   Connection send(Call call, Consumer<Answer> answered, Runnable broken) {
     RouterProcess router = cluster.any(cluster.routers);
-    var connection = new Connection(broken);
+    var connection = new Connection(router.address, broken);
     if (router.node.isAlive()) {
       router.onDeath(connection::hangUp);
       router.http.send(
@@ -57,10 +58,12 @@ final class ApiClient {
   }
 
   final class Connection {
+    final Address router;
     private final Runnable broken;
     private boolean closed;
 
-    private Connection(Runnable broken) {
+    private Connection(Address router, Runnable broken) {
+      this.router = router;
       this.broken = broken;
       waiting++;
     }

@@ -226,6 +226,7 @@ final class ApiWriters {
               end.run();
               tally.add(HUNG_UP, writes.size());
             });
+    writes.forEach(write -> write.router = connection.router);
     if (random.nextInt(6) == 0) {
       Duration patience = Duration.ofMillis(random.nextBoolean() ? 10 : 5_000);
       cluster.world.after(cluster.upTo(patience), connection::hangUp);

@@ -1,5 +1,7 @@
 package io.evenkeel.sim.cluster;
 
+import io.evenkeel.runtime.Address;
+
 /** One write that a client sent over the API, and all that any client has learnt of it since. */
 final class Attempt {
   enum Kind {
@@ -22,6 +24,9 @@ final class Attempt {
 
   final Kind kind;
   final long sentNanos;
+
+  /** The router that it went to, if that is known. */
+  Address router;
 
   /** The write that its {@code if_seq_no} names, if it has one. */
   Attempt condition;
@@ -65,9 +70,9 @@ final class Attempt {
     return kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_DELETE;
   }
 
-  /** Whether what it writes owes nothing to what is stored. */
+  /** Whether it replaces or deletes the whole listing, whatever is stored. */
   boolean isPlain() {
-    return condition == null && (kind == Kind.INDEX || kind == Kind.DELETE || isPartial());
+    return condition == null && (kind == Kind.INDEX || kind == Kind.DELETE);
   }
 
   boolean isApplied() {

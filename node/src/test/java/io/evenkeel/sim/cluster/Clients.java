@@ -25,7 +25,7 @@ final class Clients {
   private static final Duration AFTER_A_DEATH = Duration.ofSeconds(3);
 
   /** No vagueness of their dates reverses requests that came so far apart. */
-  private static final Duration WELL_AFTER = Duration.ofNanos(Timing.promise(Timing.VAGUEST));
+  private static final Duration WELL_AFTER = Duration.ofNanos(Timing.promise(Timing.WIDEST_WINDOW));
 
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
 

@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -28,7 +27,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * up. {@link LateChangesTest} has the deletions that wait for the coordinators.
  */
 class DeletionsTest {
-  private static final String UNDER_FEEDS = "evenkeel.deleteUnderFeeds";
 
   private BackupScript run;
 
@@ -126,22 +124,6 @@ class DeletionsTest {
           var _ = deletePassedAfter(1);
           assertThat(get("/a/_doc/later")).as("the later write").isEqualTo(200);
         });
-  }
-
-  @ParameterizedTest
-  @CsvSource({"15, 200, 404", "200, 200, 404", "600, 503, 200"})
-  void underFeedsItTakesTheWritesOfItsFirstHalfSecondAndNoOthers(
-      int millis, int ofDeletion, int ofWrite) {
-    System.setProperty(UNDER_FEEDS, "true");
-    try {
-      play(
-          () -> {
-            assertThat(deletePassedAfter(millis).status()).isEqualTo(ofDeletion);
-            assertThat(get("/a/_doc/later")).isEqualTo(ofWrite);
-          });
-    } finally {
-      System.clearProperty(UNDER_FEEDS);
-    }
   }
 
   /** No leader hears of the deletion until a write through another router is acknowledged. */

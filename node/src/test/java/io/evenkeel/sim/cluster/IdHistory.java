@@ -110,7 +110,7 @@ final class IdHistory {
     busy = false;
     switch (result) {
       case WriteResult.Written written -> acknowledged(write, written, nowNanos);
-      case WriteResult.PartlySuperseded _ -> throw broken("it is no update");
+
       case WriteResult.Failed failed when failed.isUnknown() -> {}
       case WriteResult.Failed failed -> {
         require(!write.seen, "a write that was read is refused: " + failed);

@@ -42,9 +42,9 @@ class LateTasksTest {
           JsonNode report = end(task);
 
           assertThat(kinds("to")).isEqualTo("k0 k1 - later k4");
-          // Only the leader that took it knows that the write of 3 replaced the whole listing.
+          // Stamps do not prove that the delete of 2 and the write of 3 came later, and were plain.
           int conflicts = report.get("version_conflicts").asInt();
-          assertThat(conflicts).isEqualTo(leadersChange ? 1 : 0);
+          assertThat(conflicts).isEqualTo(leadersChange ? 2 : 0);
           assertThat(report.get("noops").asInt()).isEqualTo(3 - conflicts);
         },
         leadersChange ? 10 : 1);

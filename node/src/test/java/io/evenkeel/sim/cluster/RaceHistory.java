@@ -4,7 +4,8 @@ import static io.evenkeel.sim.cluster.Attempt.NEVER;
 import static io.evenkeel.sim.cluster.Attempt.UNKNOWN;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Duration;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.Address;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,9 +42,6 @@ final class RaceHistory {
 
   /** A write was not stored, and that version was. */
   private record Superseded(Attempt write, long version) {}
-
-  /** The dates of requests that come closer than this can be too vague to order them. */
-  private static final long SIMULTANEOUS_NANOS = Duration.ofMillis(250).toNanos();
 
   final String id;
 
@@ -172,11 +170,15 @@ final class RaceHistory {
     boolean sameBase = write.base == UNKNOWN || old.base == UNKNOWN || write.base == old.base;
     require(
         !write.isPartial() || (sameBase && !old.deletes()), "an update undid a write", old, write);
-    require(!isLate(write, old.sentNanos), "a late write replaced a newer one", old, write);
+    require(
+        !isLate(write, old.sentNanos, old.router), "a late write replaced a newer one", old, write);
   }
 
-  private static boolean isLate(Attempt write, long otherSentNanos) {
-    return !write.isExternal() && write.sentNanos + SIMULTANEOUS_NANOS < otherSentNanos;
+  /** Links are slow and clocks drift here, so two routers have the widest window. */
+  private static boolean isLate(Attempt write, long otherSentNanos, Address othersRouter) {
+    boolean oneRouter = othersRouter != null && othersRouter.equals(write.router);
+    long window = oneRouter ? Timing.promise(Timing.WINDOW) : Timing.WIDEST_WINDOW;
+    return !write.isExternal() && write.sentNanos + window < otherSentNanos;
   }
 
   private void checkNoop(Noop noop) {
@@ -185,9 +187,10 @@ final class RaceHistory {
         require(!write.deletes(), "an update found a deleted listing", write, noop);
         write.wasCurrent(noop.look.fromNanos, noop.look.toNanos);
       } else if (write.version == noop.version + 1) {
-        // No other update sets the field that it found unchanged.
+        // No other update sets the field that it found unchanged, but a condition reads them all.
         require(
-            write.isPartial() || !isLate(write, noop.look.fromNanos),
+            (write.isPartial() && write.condition == null)
+                || !isLate(write, noop.look.fromNanos, null),
             "a late write replaced what an update found unchanged",
             write,
             noop);
@@ -195,7 +198,6 @@ final class RaceHistory {
     }
   }
 
-  /** The updates that are written all set the same fields. */
   private void checkSuperseded(Superseded reply) {
     Attempt write = reply.write;
     require(write.isPlain(), "a write that depends on the listing is superseded", write);
@@ -205,7 +207,6 @@ final class RaceHistory {
                 later ->
                     later.isPlain()
                         && later.refusal == 0
-                        && (write.isPartial() || !later.isPartial())
                         && later.sentNanos <= write.endedNanos
                         && later.version <= reply.version
                         && !later.precedes(write)),

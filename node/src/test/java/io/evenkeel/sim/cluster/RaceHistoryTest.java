@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.cluster.Attempt.Kind;
 import io.evenkeel.sim.cluster.RaceHistory.Look;
 import org.junit.jupiter.api.Test;
@@ -101,9 +102,25 @@ class RaceHistoryTest {
   void andThatReplacesAllOfIt() {
     write(Kind.INDEX, 1, 2, "created");
     write(Kind.UPDATE, 20, 30, "updated");
-    write(Kind.MERGE, 10, 40, "noop");
 
     assertBrokenBy(() -> write(Kind.INDEX, 10, 50, "noop"), "no concurrent write replaced");
+  }
+
+  @Test
+  void anUpdateIsNeverSuperseded() {
+    write(Kind.INDEX, 20, 30, "created");
+
+    assertBrokenBy(() -> write(Kind.MERGE, 10, 40, "noop"), "depends on the listing");
+  }
+
+  @Test
+  void throughOneRouterTheyHaveTenMilliseconds() {
+    var router = new Address("router", 1);
+    write(Kind.INDEX, 100, 110, "created").router = router;
+    write(Kind.INDEX, 91, 120, "updated").router = router;
+
+    assertBrokenBy(
+        () -> write(Kind.INDEX, 80, 130, "updated").router = router, "a late write replaced");
   }
 
   @Test
