@@ -2,6 +2,8 @@ package io.evenkeel.replication.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Wanted;
 import io.evenkeel.runtime.HeapShare;
@@ -10,6 +12,7 @@ import io.evenkeel.store.Owner;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Hashes;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +31,31 @@ public final class ListingCache {
   private final ByteRing ring;
   private final ByteWriter entry = new ByteWriter();
 
+  private ClusterMap followed = ClusterMap.EMPTY;
+
+  /** Entries of an earlier one are not found. */
+  private long generation;
+
   public ListingCache(long bytes) {
     ring = new ByteRing(bytes);
+  }
+
+  /**
+   * Forgets everything if some group goes on with none of the runs that were in sync. It may have
+   * started from old disks, or be the other side of a fork, and then gives its terms and sequence
+   * numbers to other writes.
+   */
+  public synchronized void follow(ClusterMap map) {
+    if (followed.laidOut()
+        && map.groupsChangedSince(followed).stream().anyMatch(this::isOfOtherRuns)) {
+      generation++;
+    }
+    followed = map;
+  }
+
+  private boolean isOfOtherRuns(Group group) {
+    return Collections.disjoint(
+        group.inSync(), followed.group(followed.ranges().ancestorOf(group.id())).inSync());
   }
 
   /** For each of a few versions, its listing or null. They all wait for memory at once. */
@@ -59,7 +85,8 @@ public final class ListingCache {
       return null;
     }
     ByteReader in = ring.read(address);
-    if (in.readUnsigned() != excerptNumber
+    if (in.readUnsigned() != generation
+        || in.readUnsigned() != excerptNumber
         || in.readUnsigned() != indexId
         || in.readUnsigned() != wanted.term()
         || in.readUnsigned() != wanted.seqNo()
@@ -90,6 +117,7 @@ public final class ListingCache {
     byte[] source = requireNonNull(listing.source());
     if (source.length < ByteRing.LARGEST_ENTRY) {
       entry.clear();
+      entry.writeUnsigned(generation);
       entry.writeUnsigned(excerptNumber);
       entry.writeUnsigned(listing.indexId());
       entry.writeUnsigned(listing.term());

@@ -77,6 +77,7 @@ public final class RemoteDocuments implements DocumentClient {
     this.calls = calls;
     this.maps = maps;
     this.memory = memory;
+    maps.subscribe(Runnable::run, cache::follow);
     writes = new WriteSender(loop, network, calls, maps);
     turns = new Turns(loop);
     convoys = new Convoys(writes, turns);
