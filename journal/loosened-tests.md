@@ -10,3 +10,5 @@ A review of 0.3.0's tests found limits that were widened with no reason given, a
 | `LogOnFullDisksTest.itIsNotRefused` | Any status passed for the bug, and any contents for its fix | A 400 | Only a 400, and only the right listings |
 | `BalanceLimitsTest.longListings…` | Allowed to pass | It fails, and the simulator is deterministic. | Must fail |
 | `RollbackTest.writesAreMissedThoughTheirRoutersHaveRestartedToo` | Deleted | It still fails. | Back, as [an open bug](bugs/old-disks-before-the-coordinators-hear.md) |
+
+[The checks of order](checking-order.md) had been loosened too.

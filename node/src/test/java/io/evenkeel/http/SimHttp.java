@@ -64,7 +64,17 @@ public final class SimHttp {
    * The request reaches the machine now, as its close does later. A paused router reads it late.
    */
   public void send(Call call, BooleanSupplier closed, Consumer<Answer> then) {
-    var arrived = new Arrived(threads.nowNanos(), threads.nowNanos(), ++connections);
+    send(call, threads.nowNanos(), closed, then);
+  }
+
+  /** Its head reaches the machine now, and its body when the result is run. */
+  public Runnable sendHead(Call call, BooleanSupplier closed, Consumer<Answer> then) {
+    long headNanos = threads.nowNanos();
+    return () -> send(call, headNanos, closed, then);
+  }
+
+  private void send(Call call, long headNanos, BooleanSupplier closed, Consumer<Answer> then) {
+    var arrived = new Arrived(headNanos, threads.nowNanos(), ++connections);
     threads.execute(() -> read(call, arrived, permit(closed), then));
   }
 

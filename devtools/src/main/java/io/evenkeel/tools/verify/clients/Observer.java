@@ -6,6 +6,7 @@ import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.verify.history.AnchorQuestion;
 import io.evenkeel.tools.verify.history.Event.Awaited;
 import io.evenkeel.tools.verify.history.Event.Health;
+import io.evenkeel.tools.verify.history.Event.Level;
 import io.evenkeel.tools.verify.history.Event.Survey;
 import io.evenkeel.tools.verify.history.Promise;
 import io.evenkeel.tools.verify.history.WriteIntent;
@@ -37,6 +38,7 @@ public final class Observer {
   private final Soundness soundness = new Soundness();
   private String lastSeen = "";
   private int healthyLooks;
+  private int level;
 
   public Observer(Session session) {
     this.session = session;
@@ -60,6 +62,7 @@ public final class Observer {
   void look() {
     int router = routers.any();
     JsonNode before = status(router);
+    noteLevel(before.path("feature_level").asInt());
     boolean healthy = soundness.isHealthy(before);
     JsonNode balance = balance(router);
     JsonNode worst = balance.path("worst");
@@ -76,6 +79,13 @@ public final class Observer {
     session.recorder().add(new Health(now, healthy, word, ratio, counted, moved, filling, partial));
     if (healthyLooks % LOOKS_PER_COUNT == 1) {
       survey();
+    }
+  }
+
+  private void noteLevel(int seen) {
+    if (seen > level) {
+      level = seen;
+      session.recorder().add(new Level(session.recorder().now(), seen));
     }
   }
 

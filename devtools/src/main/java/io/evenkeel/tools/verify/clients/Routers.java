@@ -10,6 +10,7 @@ import io.evenkeel.tools.client.Response;
 import io.evenkeel.tools.verify.history.Event;
 import io.evenkeel.tools.verify.history.Event.Call;
 import io.evenkeel.tools.verify.history.Recorder;
+import java.net.URI;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,11 +31,18 @@ public final class Routers implements AutoCloseable {
           "partially_applied_exception");
 
   private final List<ClusterClient> clients;
+  private final List<URI> urls;
   private final Recorder clock;
 
   public Routers(Endpoint endpoint, Recorder clock) {
     clients = endpoint.urls().stream().map(url -> new ClusterClient(endpoint.only(url))).toList();
+    urls = endpoint.urls();
     this.clock = clock;
+  }
+
+  /** Opens a connection of its own to a router of a local cluster. */
+  Connection connect(int router) {
+    return new Connection(router, urls.get(router), clock);
   }
 
   public int count() {
@@ -62,9 +70,13 @@ public final class Routers implements AutoCloseable {
     }
   }
 
-  /** The status to record for a reply or a bulk item. A 500 is told apart by its error's type. */
+  /** The status to record for a reply or a bulk item. Errors are told apart by their types. */
   static int statusOf(int status, JsonNode body) {
-    boolean explained = UNKNOWN_OUTCOMES.contains(body.at("/error/type").asText());
+    String type = body.at("/error/type").asText();
+    if (status == 503 && type.equals("node_closed_exception")) {
+      return Event.NOT_SENT;
+    }
+    boolean explained = UNKNOWN_OUTCOMES.contains(type);
     return status == Event.UNKNOWN && !explained ? Event.BROKEN : status;
   }
 

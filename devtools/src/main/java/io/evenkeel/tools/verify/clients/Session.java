@@ -123,6 +123,11 @@ public final class Session {
     return record(change, reply.call(), reply.body(), refresh);
   }
 
+  /** The request for a change that is to be sent in some other way. */
+  Request wording(WriteIntent change) {
+    return requests.single(change, NO_REFRESH);
+  }
+
   /** Reads every listing of a block, and returns whether all could be read. */
   public boolean get(int router, String block) {
     List<String> ids =
@@ -250,15 +255,17 @@ public final class Session {
     recorder.add(new Refresh(reply.call(), noServerFailed(reply.body())));
   }
 
+  static Receipt receipt(JsonNode result, String refresh) {
+    return new Receipt(
+        result.path("_version").asLong(),
+        result.path("_seq_no").asLong(),
+        result.path("_primary_term").asLong(),
+        result.at("/_shards/total").asInt(),
+        !refresh.equals(NO_REFRESH) && noServerFailed(result));
+  }
+
   private Write record(WriteIntent change, Call call, JsonNode result, String refresh) {
-    var receipt =
-        new Receipt(
-            result.path("_version").asLong(),
-            result.path("_seq_no").asLong(),
-            result.path("_primary_term").asLong(),
-            result.at("/_shards/total").asInt(),
-            !refresh.equals(NO_REFRESH) && noServerFailed(result));
-    var write = new Write(call, change, receipt);
+    var write = new Write(call, change, receipt(result, refresh));
     if (write.acknowledged()) {
       requests.remember(write);
       if (WriteRequests.isPosted(change.id())) {

@@ -45,7 +45,10 @@ public enum FaultKind {
   CUT_OFF_LEADER,
   RESTART_THEN_LEADER,
   BROKEN_LAST_WRITE,
-  RESENT_BULK;
+  RESENT_BULK,
+  BRIEF_PAUSES,
+  IDLE_ROUTERS,
+  SLOW_BODIES;
 
   private static final int STORM_BLOWS = 12;
 
@@ -68,7 +71,7 @@ public enum FaultKind {
         || this == ISOLATE_MAJORITY
         || this == TRAILING_ROUTER
         || this == REDEFINE
-        || EnumSet.range(REPLAY_AFTER_DELETE, RESENT_BULK).contains(this);
+        || EnumSet.range(REPLAY_AFTER_DELETE, SLOW_BODIES).contains(this);
   }
 
   /** Starts from a green cluster, and returns with every node running. */
@@ -115,6 +118,9 @@ public enum FaultKind {
       case RESTART_THEN_LEADER -> Scenarios.restartThenLeader(stage);
       case BROKEN_LAST_WRITE -> Scenarios.brokenLastWrite(stage);
       case RESENT_BULK -> Scenarios.resentBulk(stage);
+      case BRIEF_PAUSES -> Holdups.briefPauses(stage);
+      case IDLE_ROUTERS -> Holdups.idleRouters(stage);
+      case SLOW_BODIES -> Holdups.slowBodies(stage);
     }
   }
 

@@ -77,7 +77,7 @@ final class Script {
     IntStream.range(0, session.routers().count()).forEach(router -> peek(router).join());
   }
 
-  private static CompletableFuture<?> inBackground(Runnable request) {
+  static CompletableFuture<?> inBackground(Runnable request) {
     return CompletableFuture.runAsync(request, Thread::startVirtualThread);
   }
 

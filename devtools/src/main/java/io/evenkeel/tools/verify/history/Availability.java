@@ -24,17 +24,19 @@ public final class Availability {
     private long searches;
     private long incomplete;
     private long failed;
+    private long untaken;
     private long slowestSearchMicros;
     private long longestStallMicros;
 
     private String row(String kind, long times) {
-      return "%-24s %5d %9d %10d %7d %10d %11d"
+      return "%-24s %5d %9d %10d %7d %9d %10d %11d"
           .formatted(
               kind,
               times,
               searches,
               incomplete,
               failed,
+              untaken,
               slowestSearchMicros / 1000,
               longestStallMicros / 1000);
     }
@@ -45,6 +47,7 @@ public final class Availability {
   private long acknowledged;
   private long superseded;
   private long refused;
+  private long untaken;
   private long unknown;
   private long healthyLooks;
   private long looks;
@@ -75,14 +78,15 @@ public final class Availability {
 
   public List<String> lines() {
     var lines = new ArrayList<String>();
-    lines.add("Fault                    Times  Searches Incomplete  Failed Slowest ms    Stall ms");
+    lines.add(
+        "Fault                    Times  Searches Incomplete  Failed No router Slowest ms    Stall ms");
     costs.forEach(
         (kind, cost) ->
             lines.add(cost.row(kind, faults.stream().filter(f -> f.kind().equals(kind)).count())));
     lines.add("");
     lines.add(
-        "Writes: %d acknowledged, %d superseded, %d refused, %d of unknown outcome. Listings moved: %d."
-            .formatted(acknowledged, superseded, refused, unknown, moved));
+        "Writes: %d acknowledged, %d superseded, %d refused, %d taken by no router, %d of unknown outcome. Listings moved: %d."
+            .formatted(acknowledged, superseded, refused, untaken, unknown, moved));
     lines.add(
         "The worst word peaked at %.2fx in %d looks, and at %.2fx in the %d of a healthy cluster."
             .formatted(worstRatio, looks, worstHealthyRatio, healthyLooks));
@@ -94,7 +98,9 @@ public final class Availability {
 
   private static void add(Query query, Cost cost) {
     cost.searches++;
-    if (query.call().status() != 200) {
+    if (query.call().status() == Event.NOT_SENT) {
+      cost.untaken++;
+    } else if (query.call().status() != 200) {
       cost.failed++;
     } else if (!query.complete()) {
       cost.incomplete++;
@@ -115,7 +121,9 @@ public final class Availability {
       return;
     }
     stalls.put(write.change().id(), new Stall(since, write.call().end()));
-    if (write.call().refused()) {
+    if (write.call().status() == Event.NOT_SENT) {
+      untaken++;
+    } else if (write.call().refused()) {
       refused++;
     } else {
       unknown++;

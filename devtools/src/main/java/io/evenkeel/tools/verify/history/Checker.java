@@ -13,6 +13,7 @@ import io.evenkeel.tools.verify.history.Event.Fault;
 import io.evenkeel.tools.verify.history.Event.Get;
 import io.evenkeel.tools.verify.history.Event.Header;
 import io.evenkeel.tools.verify.history.Event.Health;
+import io.evenkeel.tools.verify.history.Event.Level;
 import io.evenkeel.tools.verify.history.Event.Query;
 import io.evenkeel.tools.verify.history.Event.Refresh;
 import io.evenkeel.tools.verify.history.Event.Search;
@@ -64,8 +65,15 @@ public final class Checker {
       }
     }
     history.stream().sorted(Comparator.comparingLong(Checker::end)).forEach(checker::check);
-    checker.reads.lives().forEach(life -> WriteCheck.check(life, findings.about(life.block)));
-    checker.reads.races().forEach(RaceCheck::checkWrites);
+    var superseding = new SupersedeCheck(history);
+    for (Life life : checker.reads.lives()) {
+      WriteCheck.check(life, findings.about(life.block));
+      superseding.check(life.writes(), findings.about(life.block));
+    }
+    for (RaceCheck race : checker.reads.races()) {
+      race.checkWrites();
+      superseding.check(race.writes(), findings);
+    }
   }
 
   private static long end(Event event) {
@@ -82,6 +90,7 @@ public final class Checker {
           Awaited _,
           Header _,
           Health _,
+          Level _,
           Fault _,
           End _ ->
           0;
@@ -132,7 +141,7 @@ public final class Checker {
       }
       case Awaited(long time, Promise promise, boolean came, String what) ->
           findings.check(promise, came, time, () -> what);
-      case Header _, Survey _, Fault _, End _ -> {}
+      case Header _, Level _, Survey _, Fault _, End _ -> {}
     }
   }
 

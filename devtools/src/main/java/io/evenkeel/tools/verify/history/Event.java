@@ -10,7 +10,7 @@ public sealed interface Event {
   /** The status of a request that was sent, and whose reply never came. */
   int NO_REPLY = 0;
 
-  /** The status of a request that no router took. */
+  /** The status of a request that no router took, since it was stopping or had stopped. */
   int NOT_SENT = -1;
 
   /** The status of a 500 that says that its request may have been applied, wholly or in part. */
@@ -63,8 +63,16 @@ public sealed interface Event {
     public static final long NO_SEQ_NO = (1L << 53) - 1;
   }
 
+  /** The span of time in which a request's last byte left its client. */
+  record Sent(long from, long by) {}
+
   /** A write and its reply. */
-  record Write(Call call, WriteIntent change, Receipt receipt) implements Event {
+  record Write(Call call, WriteIntent change, Receipt receipt, Sent sent) implements Event {
+    /** One that may have left its client at any time during the call. */
+    public Write(Call call, WriteIntent change, Receipt receipt) {
+      this(call, change, receipt, new Sent(call.start(), call.end()));
+    }
+
     public long version() {
       return receipt.version();
     }
@@ -210,6 +218,9 @@ public sealed interface Event {
       return Math.max(ratio, counted);
     }
   }
+
+  /** The cluster's feature level, when a look first saw it. */
+  record Level(long time, int level) implements Event {}
 
   /** The servers of a green cluster, and which of them serves each of the highest anchors. */
   record Survey(long time, List<String> servers, Map<Integer, String> owners) implements Event {}

@@ -3,15 +3,15 @@ package io.evenkeel.tools.verify.history;
 import io.evenkeel.tools.verify.history.Event.Call;
 import io.evenkeel.tools.verify.history.Event.Shown;
 import io.evenkeel.tools.verify.history.Event.Write;
-import io.evenkeel.tools.verify.history.WriteIntent.Condition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Checks one listing of a {@linkplain BlockKind#RACED raced} block. Its revisions only name its
- * writes, and their order is that of their versions. Add all writes first.
+ * writes, and their order is that of their versions. Add all writes, then the gets as they ended.
  */
 final class RaceCheck {
   private final Findings findings;
@@ -19,11 +19,23 @@ final class RaceCheck {
   private final List<Write> writes = new ArrayList<>();
   private final List<Write> deletes = new ArrayList<>();
 
-  /** The highest version that had been acknowledged by each moment. */
-  private final Staircase acknowledged = new Staircase();
+  /** The writes whose versions are known, from their own replies or from gets. */
+  private final TreeMap<Long, Write> byVersion = new TreeMap<>();
+
+  /** The highest version that had been acknowledged or shown by each moment. */
+  private final Staircase known = new Staircase();
+
+  /**
+   * By router, the highest version that a request which begins there at each moment must follow.
+   */
+  private final Map<Integer, Staircase> ahead = new HashMap<>();
 
   RaceCheck(Findings findings) {
     this.findings = findings;
+  }
+
+  List<Write> writes() {
+    return writes;
   }
 
   void add(Write write) {
@@ -33,85 +45,99 @@ final class RaceCheck {
       deletes.add(write);
     }
     if (write.acknowledged() || write.superseded()) {
-      acknowledged.raise(write.call().end(), write.version());
+      known.raise(write.call().end(), write.version());
+    }
+    if (write.acknowledged()) {
+      byVersion.putIfAbsent(write.version(), write);
     }
   }
 
+  /** Comes after the gets. */
   void checkWrites() {
-    checkSuperseded(writes, findings);
-    Map<Long, Write> byVersion = new HashMap<>();
+    byVersion.forEach(
+        (version, write) -> {
+          long floor = floorOfWrite(write.call());
+          findings.check(
+              Promise.ORDERED,
+              version > floor,
+              write.call().end(),
+              () -> "%s has version %d, but had to follow %s".formatted(write, version, at(floor)));
+        });
     for (Write write : writes) {
       if (write.acknowledged()) {
-        Write twin = byVersion.put(write.version(), write);
-        boolean held = twin == null && write.version() > floor(write.call());
-        findings.check(Promise.ORDERED, held, write.call().end(), () -> write + " and " + twin);
-      }
-    }
-  }
-
-  /** Takes all the writes to one listing, of any kind of block. */
-  static void checkSuperseded(List<Write> writes, Findings findings) {
-    for (Write write : writes) {
-      if (write.superseded()) {
+        Write owner = byVersion.get(write.version());
         findings.check(
             Promise.ORDERED,
-            isPlain(write) && writes.stream().anyMatch(other -> mayReplace(other, write)),
+            write.equals(owner),
             write.call().end(),
-            () -> "no concurrent write replaced " + write);
+            () -> write + " and " + owner);
+      } else if (write.conflicted() && write.call().status() == 404) {
+        checkAbsent("an update", write.call(), write.change().id(), floorOfWrite(write.call()));
       }
     }
-  }
-
-  /** All updates set the same fields. The reply has the version that was stored by then. */
-  private static boolean mayReplace(Write later, Write superseded) {
-    return later.mayHaveApplied()
-        && later.call().start() <= superseded.call().end()
-        && (later.call().end() >= superseded.call().start()
-            || later.call().status() == Event.NO_REPLY)
-        && later.version() <= superseded.version()
-        && isPlain(later)
-        && (!later.change().updates() || superseded.change().updates());
-  }
-
-  private static boolean isPlain(Write write) {
-    return write.change().condition() == Condition.NONE
-        && write.change().verb() != WriteIntent.Verb.SWEEP;
   }
 
   void checkShown(Call get, Shown shown) {
     Write source = byRevision.get(shown.revision());
+    long floor = known.before(get.start());
     boolean held =
         source != null
             && source.mayHaveApplied()
             && source.call().start() <= get.end()
             && (!source.acknowledged() || source.version() == shown.version())
-            && shown.version() >= floor(get);
+            && shown.version() >= floor
+            && byVersion.computeIfAbsent(shown.version(), _ -> source).equals(source);
     findings.check(
         Promise.ORDERED,
         held,
         get.end(),
-        () ->
-            "get %s showed %s, from %s, after version %d"
-                .formatted(get, shown, source, floor(get)));
+        () -> "get %s showed %s, from %s, after version %d".formatted(get, shown, source, floor));
+    if (held) {
+      known.raise(get.end(), shown.version());
+    }
   }
 
   void checkAbsent(Call get, String id) {
-    long floor = floor(get);
+    checkAbsent("get", get, id, known.before(get.start()));
+  }
+
+  private void checkAbsent(String how, Call call, String id, long floor) {
     boolean held =
         floor == 0
             || deletes.reversed().stream()
-                .anyMatch(
-                    delete ->
-                        delete.call().start() <= get.end()
-                            && (!delete.acknowledged() || delete.version() >= floor));
+                .anyMatch(delete -> delete.call().start() <= call.end() && mayReach(delete, floor));
     findings.check(
         Promise.ORDERED,
         held,
-        get.end(),
-        () -> "get %s did not find %s after version %d".formatted(get, id, floor));
+        call.end(),
+        () -> "%s %s did not find %s after %s".formatted(how, call, id, at(floor)));
   }
 
-  private long floor(Call call) {
-    return acknowledged.before(call.start());
+  /** Whether a write may have that version or a higher one. */
+  private boolean mayReach(Write write, long version) {
+    if (write.acknowledged()) {
+      return write.version() >= version;
+    }
+    Map.Entry<Long, Write> passed = byVersion.floorEntry(version);
+    return passed == null
+        || !Window.separates(write.call(), write.sent(), passed.getValue().call());
+  }
+
+  /** A write also follows those that were sent well before it, though they had no reply yet. */
+  private long floorOfWrite(Call call) {
+    Staircase earlier = ahead.computeIfAbsent(call.router(), this::aheadAt);
+    return Math.max(known.before(call.start()), earlier.before(call.start()));
+  }
+
+  private Staircase aheadAt(int router) {
+    var steps = new Staircase();
+    byVersion.forEach(
+        (version, write) ->
+            steps.raise(Window.lastFree(write.call(), write.sent(), router), version));
+    return steps;
+  }
+
+  private String at(long version) {
+    return "version %d, of %s".formatted(version, byVersion.get(version));
   }
 }

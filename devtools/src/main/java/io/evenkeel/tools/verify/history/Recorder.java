@@ -24,7 +24,7 @@ import java.util.zip.ZipException;
 
 /** Writes a history as gzipped JSON Lines, and is its clock. */
 public final class Recorder implements Closeable {
-  private static final int FORMAT = 7;
+  private static final int FORMAT = 8;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   static {

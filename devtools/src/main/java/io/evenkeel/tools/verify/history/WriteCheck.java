@@ -21,7 +21,6 @@ final class WriteCheck {
             Promise.DURABLE, write.receipt().copies() >= 2, write.call().end(), write::toString);
       }
     }
-    RaceCheck.checkSuperseded(writes, findings);
     checkOneWinner(writes, findings);
     checkVersions(writes, BlockKind.of(life.block) == BlockKind.SOLE, findings);
   }
