@@ -57,6 +57,7 @@ final class LocalIndex implements AutoCloseable {
   private final Shelf served;
   private final List<Shelf> standby;
   private final List<Shelf> shelves;
+  private final boolean reopened;
   private long servedChanges;
   private boolean changed = true;
   private boolean searched;
@@ -76,6 +77,7 @@ final class LocalIndex implements AutoCloseable {
     // An earlier release, if the server is taken back to it, would trust this file over the store.
     Files.deleteIfExists(folder.resolve("checkpoint"));
     List<Path> paths = shelfFolders(folder);
+    boolean existed = paths.stream().allMatch(Files::isDirectory);
     deleteAllBut(folder.resolve("standby"), paths);
     long bytes = bytesToOpen(serversFolder, edition);
     if (bytes > 0 && !Base.fits(bytes)) {
@@ -107,6 +109,8 @@ final class LocalIndex implements AutoCloseable {
       throw e;
     }
     shelves = List.of(opened);
+    // A stop in a fold leaves an unfinished file, which is smaller than the sources beside it.
+    reopened = existed && shelves().mapToLong(Shelf::keptLessDeletedBytes).sum() >= 0;
     served = opened[SERVED];
     standby = shelves.subList(1, opened.length);
     servedChanges = clock.nowNanos();
@@ -245,9 +249,9 @@ final class LocalIndex implements AutoCloseable {
     changed = true;
   }
 
-  /** Whether it has the files of an earlier run, and so most of the listings that that had. */
+  /** Whether it has most of the files of an earlier run, and so most of the listings that that had. */
   boolean isReopened() {
-    return shelves().allMatch(Shelf::isReopened);
+    return reopened;
   }
 
   /** The sum of the stamps of a group's listings, served and standby. */

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.segment.LiveSegment;
@@ -19,6 +20,29 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** What a restarted index keeps, and how it catches up with the store. */
 class IndexRestartTest extends OneIndexedServer {
+  @Test
+  void aFoldThatAStopLeftUnfinishedDoesNotMakeTheStartRestAsARebuildDoes() throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    server.close();
+    Path whole = files().findFirst().orElseThrow();
+    byte[] bytes = Files.readAllBytes(whole);
+    Files.write(whole.resolveSibling("cut.base"), Arrays.copyOf(bytes, bytes.length / 2));
+    assertThat(isReopened()).isTrue();
+
+    for (Path file : files().toList()) {
+      Files.write(file, new byte[100]);
+    }
+    assertThat(isReopened()).isFalse();
+  }
+
+  private boolean isReopened() throws IOException {
+    try (var index = new LocalIndex(folder, Edition.searched(server.info()), 0, () -> {}, () -> 0)) {
+      return index.isReopened();
+    }
+  }
+
   @Test
   void aRestartDropsTheOlderFormsAndTheSecondCopiesThatACrashLeaves() throws IOException {
     server.start();

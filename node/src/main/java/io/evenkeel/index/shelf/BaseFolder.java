@@ -1,5 +1,6 @@
 package io.evenkeel.index.shelf;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Layout;
@@ -30,7 +31,7 @@ final class BaseFolder {
 
   private final Path path;
   private final Layout layout;
-  private boolean intact;
+  private final AtomicLong keptBytes = new AtomicLong();
 
   BaseFolder(Path path, Layout layout) {
     this.path = path;
@@ -44,7 +45,6 @@ final class BaseFolder {
 
   /** Opens each file that is whole, and deletes the rest. */
   List<Base> openAll() throws IOException {
-    intact = Files.isDirectory(path);
     DurableFiles.createFolder(path);
     Map<Path, Base> bases = new ConcurrentSkipListMap<>();
     try (Stream<Path> files = Files.list(path)) {
@@ -57,20 +57,22 @@ final class BaseFolder {
   }
 
   private void open(Path file, Map<Path, Base> bases) throws IOException {
+    long bytes = file.toFile().length();
     try {
       bases.put(file, Base.open(file, new Cancellation()));
+      keptBytes.addAndGet(bytes);
     } catch (NoMemoryException e) {
       throw e;
     } catch (IOException e) {
       LOG.warn("{}; its listings will be indexed again", e.getMessage());
       IOUtils.rm(file);
-      intact = false;
+      keptBytes.addAndGet(-bytes);
     }
   }
 
-  /** Whether {@link #openAll} found the folder, and had to delete nothing. */
-  boolean wasIntact() {
-    return intact;
+  /** The size of the files that {@link #openAll} opened, less that of those which it deleted. */
+  long keptLessDeletedBytes() {
+    return keptBytes.get();
   }
 
   boolean isLow() {

@@ -148,9 +148,9 @@ public final class Shelf implements AutoCloseable {
     return Stream.concat(sealedDeltas().stream(), Stream.of(open()));
   }
 
-  /** Whether it was opened on the folder of an earlier run, and found each file there whole. */
-  public boolean isReopened() {
-    return folder.wasIntact();
+  /** The size of the files that it was opened on, less that of those which were of no use. */
+  public long keptLessDeletedBytes() {
+    return folder.keptLessDeletedBytes();
   }
 
   private Held open() {
