@@ -256,6 +256,38 @@ Three servers on the same cores had too little for any answer within 40 s. `benc
 
 What would help is paying once for each machine, by running one server on it, and compiled code that outlasts a restart, which Java 25 lacks.
 
+### Once writes no longer waited for the index
+
+**The aim is missed here, and was not measured where it is set.** It is complete answers within 20 s and no failure after them, for 2.4M listings on three servers with twelve cores.
+
+**Method.** Three servers that each held 400,000 listings, a router, three coordinators and `bench --event restart` shared four cores, at a load average of about 100 on 32. They got 900 searches and 40 writes a second.
+So a core had half as many listings as in the aim, but three times the starting and compiling, and `bench` besides. Each row is one run, in seconds from the start. The first two also recompressed their stores, for up to a tenth of the CPU.
+
+| | First complete answer | Complete answers by 77 s | Slowest write | Green |
+|---|--:|--:|--:|--:|
+| Groups [take writes before their indexes are ready](bugs/one-closed-index-stops-the-cluster.md) | 67 | 2,085 | 49 | 97 |
+| That, and no group answers until all are compared and the kernel is rehearsed. Not kept. | 60 | 1,661 | 37 | 91 |
+| **The first, and a router holds 256 searches while they find no server** | 50; 49 | 4,037; 4,708 | 44; 48 | 97; 94 |
+
+At 1,500 searches a second, 0.3.0 had its first complete answer after 48 s, a write of 64 s, and green after 76 s. The first row's build had none in 57 s at that rate, and a write of 65 s. So **leading early gained nothing under this load**, though every group took writes after 17 s.
+
+| CPU s of all nodes in the last row, of 20 in each 5 s | At 10 s | 20 | 30 | 50 | 70 |
+|---|--:|--:|--:|--:|--:|
+| Compilers | 4.1 | 4.4 | 6.4 | 6.8 | 5.7 |
+| Starting Java, and the coordinators | 10.8 | 1.4 | 0.5 | 0.6 | 0.6 |
+| Opening, comparing and indexing | 0 | 5.3 | 2.8 | 2.0 | 2.0 |
+| Replication, the store and the network | 0.6 | 3.2 | 3.4 | 3.4 | 3.1 |
+| Searching, and reading hits | 0 | 0.1 | 1.3 | 2.6 | 3.1 |
+
+The cores were never idle, and each busy thread had a tenth of one. So the comparison, which needs about 35 s of CPU in all, lasted over a minute. In a profile of a start without clients, unpacking the bases was two fifths of the index's work, reading the store over a quarter, and indexing what the deltas had held an eighth.
+
+Two faults showed beside the lack of CPU:
+
+- **A queue of searches that nobody still wanted.** Servers that refuse every frame look idle, so the router gathered thousands. They were all searched as the first groups became ready, when the servers were coldest. Frames queued for 11 s, and for 35 s no client got an answer. The cap ends once searches are answered, so it sheds no burst that warm servers would take.
+- [A stop during a fold](bugs/unfinished-fold-slows-a-start.md) made the comparison rest as a repair does. That start took 181 s.
+
+**A digest in each group's state would not spare the comparison.** A base's file does not say which slots have died, and a delta has no file, so after any write the sums differ. It would also need the [checkpoint](#the-checkpoint) back.
+
 ## Joining all groups together
 
 A restarted server joined each group as soon as its index had compared it. For the next 10 to 20 s its indexer was busy with the others, so its neighbours' covers and commits waited for it to show edits, and its own share of the CPU went on cold searches.

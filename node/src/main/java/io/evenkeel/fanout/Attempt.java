@@ -274,6 +274,7 @@ final class Attempt {
     firstPostponedAtNanos = Math.min(firstPostponedAtNanos, postponedAtNanos);
     if (waitsForOutages()) {
       peers.outages.meet(gather.frame.indexId(), share);
+      peers.credit.meetOutage();
     }
     (isHopeless(share) ? givenUp : postponed).add(share);
   }

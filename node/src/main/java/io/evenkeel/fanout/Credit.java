@@ -43,6 +43,7 @@ public final class Credit {
   private Load load = Load.UNKNOWN;
   private Demand answered = new Demand(1, 1);
   private long activeAtNanos;
+  private volatile boolean metOutage;
 
   Credit(Clock clock, Lane lane) {
     this.clock = clock;
@@ -95,6 +96,15 @@ public final class Credit {
   /** Notes that most servers have answered a frame which stated that demand. */
   synchronized void answered(Demand stated) {
     answered = stated.equals(Demand.NONE) ? answered : stated;
+  }
+
+  void meetOutage() {
+    metOutage = true;
+  }
+
+  /** Whether a frame of this node has ever had a share that nobody could answer. */
+  public boolean hasMetOutage() {
+    return metOutage;
   }
 
   synchronized Load load() {

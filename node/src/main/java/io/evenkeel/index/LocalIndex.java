@@ -249,7 +249,9 @@ final class LocalIndex implements AutoCloseable {
     changed = true;
   }
 
-  /** Whether it has most of the files of an earlier run, and so most of the listings that that had. */
+  /**
+   * Whether it has most of the files of an earlier run, and so most of the listings that that had.
+   */
   boolean isReopened() {
     return reopened;
   }

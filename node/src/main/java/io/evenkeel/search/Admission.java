@@ -42,6 +42,13 @@ final class Admission {
    */
   private static final int POOL = 256;
 
+  /**
+   * Once this many more searches have found no server than have found one, the router holds only a
+   * pool. Servers that refuse look idle, so it would otherwise gather thousands, which would all be
+   * searched when the servers are at their coldest. See journal/restarting.md.
+   */
+  private static final int MANY_UNANSWERED = POOL / 4;
+
   /** What one router may hold, whatever the servers could do. */
   private static final int MOST_RUNNING = 4096;
 
@@ -92,6 +99,11 @@ final class Admission {
 
   private double limit;
 
+  /** From 0 to {@link #POOL}. */
+  private int unanswered;
+
+  private boolean everAnswered;
+
   /** How many times the usual amount is admitted in an overload. */
   private double stretch = 1;
 
@@ -134,6 +146,12 @@ final class Admission {
     sharedAtNanos = running - rehearsed > 1 ? nowNanos : sharedAtNanos;
     running--;
     (byTimeout ? timedOut : answered).sinceReview++;
+  }
+
+  /** Notes whether any server answered a search that asked them all. */
+  synchronized void found(boolean anyServer) {
+    everAnswered |= anyServer;
+    unanswered = Math.clamp(unanswered + (anyServer ? -1 : 1), 0, POOL);
   }
 
   /** Notes that a made-up search is about to enter, or with -1 that it has left. */
@@ -183,9 +201,11 @@ final class Admission {
     }
 
     double answerable = USABLE_TIMEOUT * FanOut.LONGEST_WAIT.toSeconds() * grant.ifAlone();
+    // A new outage is waited for, so no search tells of it for seconds.
+    unanswered = !everAnswered && credit.hasMetOutage() ? POOL : unanswered;
     limit =
         Math.min(
-            Math.min(MOST_RUNNING, answerable),
+            Math.min(unanswered > MANY_UNANSWERED ? POOL : MOST_RUNNING, answerable),
             Math.max(pool, shedding ? Math.min(paidFor, ownRate * queueSeconds) : paidFor));
     limitPerSecond =
         shedding || timingOut

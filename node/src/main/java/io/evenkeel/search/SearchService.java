@@ -203,6 +203,7 @@ public final class SearchService {
                 throw refusals.of(index.id());
               } else if (result != null && !timedOut && onlyServers == null) {
                 refusals.answered(index.id(), result.missing());
+                track.admission.found(!result.isUnanswered());
               }
             },
             caller);

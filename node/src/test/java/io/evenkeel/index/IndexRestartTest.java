@@ -1,13 +1,14 @@
 package io.evenkeel.index;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -37,8 +38,23 @@ class IndexRestartTest extends OneIndexedServer {
     assertThat(isReopened()).isFalse();
   }
 
+  @Test
+  @KnownBug(value = "whole-restart-under-load", failsAt = "the groups that were read whole")
+  void aStartAfterACleanStopReadsNoGroupWhole() {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    server.close();
+    server.takeWholeScans();
+
+    server.start().refresh();
+
+    assertThat(server.takeWholeScans()).as("the groups that were read whole").isZero();
+  }
+
   private boolean isReopened() throws IOException {
-    try (var index = new LocalIndex(folder, Edition.searched(server.info()), 0, () -> {}, () -> 0)) {
+    try (var index =
+        new LocalIndex(folder, Edition.searched(server.info()), 0, () -> {}, () -> 0)) {
       return index.isReopened();
     }
   }

@@ -23,6 +23,33 @@ class AdmissionTest {
   }
 
   @Test
+  void whileNoServerAnswersItHoldsOnlyAPoolAndThenAsManyAsBefore() {
+    for (int i = 0; i < 100; i++) {
+      admission.found(false);
+    }
+    arrive(1500);
+    assertThat(running).isEqualTo(256);
+
+    finish(running);
+    for (int i = 0; i < 100; i++) {
+      admission.found(true);
+    }
+    offer(1, 5000);
+    shed = 0;
+    arrive(1500);
+    assertThat(shed).isZero();
+  }
+
+  @Test
+  void oneIndexThatNobodyAnswersForLimitsNoOther() {
+    for (int i = 0; i < 1000; i++) {
+      admission.found(i % 2 == 0);
+    }
+    arrive(1500);
+    assertThat(shed).isZero();
+  }
+
+  @Test
   void aBacklogThatDrainsWithinTwoSecondsIsNotShed() {
     offer(CAPACITY - 1, 1000);
     arrive(CAPACITY * 400);
