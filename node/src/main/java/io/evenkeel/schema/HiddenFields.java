@@ -20,7 +20,8 @@ final class HiddenFields {
    * of them.
    */
   static List<Glob> of(Schema schema, List<Glob> patterns) {
-    var all = new ArrayList<>(patterns);
+    var all = new ArrayList<Glob>();
+    patterns.forEach(glob -> asPaths(glob.pattern(), schema).map(Glob::new).forEach(all::add));
     Predicate<String> hidden = path -> all.stream().anyMatch(glob -> glob.covers(path));
     for (int known = 0; known < all.size(); ) {
       known = all.size();
@@ -36,6 +37,17 @@ final class HiddenFields {
       }
     }
     return List.copyOf(all);
+  }
+
+  /**
+   * A pattern may spell a key with the dots at its end, which its path lacks. So {@code No.*} hides
+   * a value {@code No}, though an object of that name is only emptied.
+   */
+  private static Stream<String> asPaths(String pattern, Schema schema) {
+    String path = pattern.replaceAll("\\.{2,}", ".");
+    String stem = path.replaceAll("\\.\\*+(?=\\.|$)", "");
+    boolean isObject = schema.has(stem) && schema.field(stem) == null && path.startsWith(stem);
+    return isObject ? Stream.of(path) : Stream.of(path, stem).distinct();
   }
 
   /** The paths in a source that make up one of the field's values, and are searched as one. */

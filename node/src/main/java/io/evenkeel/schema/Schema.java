@@ -140,9 +140,9 @@ public final class Schema {
         _ -> true);
   }
 
-  /** Those fields, and every field that holds their values. */
-  public List<Glob> hiddenBy(List<Glob> fields) {
-    return HiddenFields.of(whole, fields);
+  /** The fields that those patterns name, and every field that holds their values. */
+  public List<Glob> hiddenBy(List<Glob> patterns) {
+    return HiddenFields.of(whole, patterns);
   }
 
   Schema(ObjectNode tree) {

@@ -75,6 +75,7 @@ public final class SourceMerge {
         change -> {
           if (isMapped(change.path())) {
             List<Slot> slots = Objects.requireNonNullElse(stored.remove(change.path()), List.of());
+            removeWholeOf(change.path());
             if (change.value() instanceof ObjectNode object) {
               moveObject(change, object, slots);
             } else {
@@ -83,6 +84,18 @@ public final class SourceMerge {
           }
           return false;
         });
+  }
+
+  /** A part of a field's value replaces one that has no parts, such as a point that is a string. */
+  private void removeWholeOf(String path) {
+    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+      String whole = path.substring(0, dot);
+      if (schema.field(whole) != null) {
+        stored.getOrDefault(whole, List.of()).stream()
+            .filter(slot -> !slot.value().isObject())
+            .forEach(Slot::remove);
+      }
+    }
   }
 
   private void moveValue(Slot change, List<Slot> slots) {

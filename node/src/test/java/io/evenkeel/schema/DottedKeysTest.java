@@ -61,6 +61,9 @@ class DottedKeysTest {
           {'pay':{'gte':4,'lte':5}}       | {'pay.lte':9}              | {'pay':{'gte':4,'lte':9}}
           {'pay.':{'gte':4}}              | {'pay':{'lte':9}}          | {'pay.':{'gte':4,'lte':9}}
           {'pay.gte':4,'pay.lte':5}       | {'pay':null}               | {'pay':null}
+          {'place':'1,2'}                 | {'place.lat':3,'place.lon':4} | {'place.lat':3,'place.lon':4}
+          {'firm':{'size':[{'gte':1}]}}   | {'firm.size.gte':2}        | {'firm':{},'firm.size.gte':2}
+          {'typed':'a'}                   | {'typed.contexts.city':'c'} | {'typed.contexts.city':'c'}
           {'firm.name':'a'}               | {'firm.name':'a'}          | {'firm.name':'a'}
           {'firm.name':'a'}               | {'firm':{'name':'a'}}      | {'firm.name':'a'}
           {'firm.name':'a'}               | {'firm.size.gte':1}        | {'firm.name':'a','firm.size.gte':1}

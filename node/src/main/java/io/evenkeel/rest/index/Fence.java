@@ -116,13 +116,17 @@ public final class Fence {
   }
 
   private Node filter() {
+    return filterAt(clock.millis());
+  }
+
+  private Node filterAt(long millis) {
     if (filter == null) {
       return Node.ALL;
     }
     ScopeFilter last = parsed;
-    if (last == null || (last.readsClock() && last.atMillis() != clock.millis())) {
+    if (last == null || (last.readsClock() && last.atMillis() != millis)) {
       try {
-        last = ScopeFilter.parse(whole.name(), whole.schema(), filter, clock.millis());
+        last = ScopeFilter.parse(whole.name(), whole.schema(), filter, millis);
       } catch (ApiException e) {
         if (!warned) { // The reason may name a hidden field, so only the log has it.
           warned = true;
@@ -145,12 +149,22 @@ public final class Fence {
     return SHARED_COUNTS.get(ofWholeIndex);
   }
 
-  /** The search, with every plan in it kept to the user's listings. */
-  public SearchRequest around(SearchRequest search) {
+  /** Whether a filter with a {@code now} has come to mean something else since that time. */
+  public boolean hasMovedSince(long millis) {
+    return !filterAt(millis).equals(filter());
+  }
+
+  /**
+   * The search, with every plan in it kept to the listings that were the user's at its start, and
+   * still are. The start alone will not do, since a client can make up a scroll's.
+   */
+  public SearchRequest around(SearchRequest search, long startMillis) {
     if (filter == null) {
       return search;
     }
-    Node own = filter();
+    Node atStart = filterAt(startMillis);
+    Node present = filter();
+    Node own = atStart.equals(present) ? present : Nodes.filtered(atStart, present);
     Extras extras = search.extras();
     return search
         .withPlan(around(search.plan(), own))

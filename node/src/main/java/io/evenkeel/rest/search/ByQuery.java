@@ -273,7 +273,7 @@ public final class ByQuery implements TaskWork {
 
   private static SearchRequest fenced(MatchPages source) {
     Fence fence = source.index().fence();
-    return fence == null ? source.check() : fence.around(source.check());
+    return fence == null ? source.check() : fence.around(source.check(), source.nowMillis());
   }
 
   private Permit permit(Task task) {

@@ -33,11 +33,17 @@ record PagesByFrom(
     } else if (from > 0
         && positions > 0
         && ((!whole && positions > size) || notes.find(key).join().isPresent())) {
-      throw new ApiException(
-          409,
-          "search_context_changed_exception",
-          "a listing of this point in time was deleted or stopped matching before its page was read, so [from] cannot give a full page without repeats. Go on with [search_after], or open a new point in time");
+      throw refusal(
+          "a listing of this point in time was deleted or stopped matching before its page was read");
     }
     return page;
+  }
+
+  static ApiException refusal(String cause) {
+    return new ApiException(
+        409,
+        "search_context_changed_exception",
+        cause
+            + ", so [from] cannot give a full page without repeats. Go on with [search_after], or open a new point in time");
   }
 }

@@ -18,6 +18,7 @@ import io.evenkeel.query.parse.Circumstances.Purpose;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Shards;
+import io.evenkeel.rest.index.Fence;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
@@ -171,6 +172,10 @@ public record PointsInTime(Searcher searcher) {
                     filled)
                 .page()
             : filled.get();
+    Fence fence = index.fence();
+    if (search.from() > 0 && fence != null && fence.hasMovedSince(id.nowMillis())) {
+      throw PagesByFrom.refusal("this user's filter has a [now], which has moved on");
+    }
     requireSameMeaning(matches, scrolls().requireSameOrder(id, search), id);
     var answer = new SearchResponse(index.name(), page);
     SearchResponse.Style style = SearchResponse.Style.of(request.params());

@@ -234,7 +234,7 @@ public record Searcher(
       OpenIndex index, long nowMillis, Function<SearchParser, SearchRequest> parse) {
     Fence fence = index.fence();
     Function<SearchParser, SearchRequest> fenced =
-        fence == null ? parse : parse.andThen(fence::around);
+        fence == null ? parse : parse.andThen(search -> fence.around(search, nowMillis));
     return statistics -> fenced.apply(parser(index, statistics, nowMillis));
   }
 

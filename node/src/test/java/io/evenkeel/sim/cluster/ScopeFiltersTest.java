@@ -3,11 +3,14 @@ package io.evenkeel.sim.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Scope;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A scope's filter means what it does in a delete by query, or else lets nothing through. */
@@ -50,6 +53,72 @@ class ScopeFiltersTest extends TwoEmployers {
 
           assertThat(ok(site, "GET /copy/_search").findValuesAsText("_id")).containsExactly("live");
           assertThat(send(0, site, "GET /copy/_doc/expired").get().status()).isEqualTo(404);
+        });
+  }
+
+  @Test
+  void aHiddenPatternMaySpellAKeyWithItsFinalDot() {
+    Caller user = user(null, List.of("Ref No.*", "Tel..home"), "copy");
+    play(
+        () -> {
+          ok(
+              Caller.LOCAL,
+              "PUT /copy/_doc/x {'Ref No.': 'secret', 'Tel.': {'home': 'secret', 'work': 'open'}}");
+
+          assertThat(ok(user, "GET /copy/_doc/x").path("_source"))
+              .isEqualTo(json("{'Tel.': {'work': 'open'}}"));
+          assertThat(
+                  send(0, user, "POST /copy/_update/x {'doc': {'Ref No': 'mine'}}").get().status())
+              .isEqualTo(403);
+        });
+  }
+
+  @Test
+  void pagesShowOnlyWhatTheFilterAdmittedAtTheirStartAndStillDoes() {
+    Caller site = user("{'range': {'live': {'gte': 'now', 'lte': 'now'}}}", List.of(), "copy");
+    play(
+        () -> {
+          ok(
+              Caller.LOCAL,
+              "PUT /copy {'mappings': {'properties': {'live': {'type': 'date_range'}}}}");
+          long soon = run.cluster.whole.time.millis() + 20_000;
+          Map.of(
+                  "a",
+                  "{'gte': '1971-01-01'}",
+                  "b",
+                  "{'gte': %d}",
+                  "c",
+                  "{'lte': %d}",
+                  "d",
+                  "{'gte': '1971-01-01'}",
+                  "e",
+                  "{'gte': '1971-01-01'}")
+              .entrySet()
+              .stream()
+              .sorted(Map.Entry.comparingByKey())
+              .forEach(
+                  each ->
+                      ok(
+                          Caller.LOCAL,
+                          "PUT /copy/_doc/%s?refresh=true {'live': %s}"
+                              .formatted(each.getKey(), each.getValue().formatted(soon))));
+          JsonNode page = ok(site, "GET /copy/_search?scroll=5m&size=1&sort=_id");
+          String pit =
+              ok(site, "POST /copy/_search/point_in_time?keep_alive=5m").path("pit_id").asText();
+          run.pass(40);
+
+          var ids = new ArrayList<String>();
+          while (!page.at("/hits/hits").isEmpty()) {
+            ids.addAll(page.findValuesAsText("_id"));
+            page =
+                ok(
+                    site,
+                    "POST /_search/scroll {'scroll_id': %s}".formatted(page.path("_scroll_id")));
+          }
+          assertThat(ids).containsExactly("a", "d", "e");
+          String byFrom =
+              "POST /_search {'pit': {'id': '%s'}, 'sort': '_id', 'from': 2, 'size': 2}";
+          assertThat(send(0, site, byFrom.formatted(pit)).get().status()).isEqualTo(409);
         });
   }
 }
