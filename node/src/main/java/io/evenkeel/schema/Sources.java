@@ -24,12 +24,9 @@ public final class Sources {
   /**
    * Checks a listing as a rebuild reads a stored one: what does not fit is left out, and no field
    * is added. Throws a 400 only if a server of an earlier release might lack the stack to read it.
+   *
+   * @param featureLevel the cluster's, which says whether it may have such a server
    */
-  public Checked checkLeniently(byte[] source) {
-    return checkLeniently(source, Budget.COUNTED_DEPTH_LEVEL - 1);
-  }
-
-  /** The same for a cluster at that level, which says whether it may have such a server. */
   public Checked checkLeniently(byte[] source, int featureLevel) {
     ValueCollector values =
         read(

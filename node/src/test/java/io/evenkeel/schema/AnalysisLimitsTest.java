@@ -217,7 +217,7 @@ class AnalysisLimitsTest {
     Schema schema = analysing(replacing("char_filter", "[^ ]+@", " "));
     byte[] source = listing("nurse " + "x".repeat(12_000));
 
-    assertThat(schema.sources().checkLeniently(source).words())
+    assertThat(schema.sources().checkLeniently(source, 18).words())
         .contains(schema.keyOf("nurse"))
         .isEqualTo(schema.sources().wordHashes(source, 0));
   }

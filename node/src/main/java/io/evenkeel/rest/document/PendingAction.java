@@ -345,7 +345,7 @@ final class PendingAction {
   }
 
   /** Checks the listing against the mapping. It may be written once it has no new fields. */
-  void check(OpenIndex index) {
+  void check(OpenIndex index, int featureLevel) {
     if (fenced == null && index.fence() != null) {
       throw ApiException.overloaded("the listing was not written: its alias has just changed");
     }
@@ -362,7 +362,7 @@ final class PendingAction {
       result =
           fenced != null
               ? fenced.check(index.schema(), source, whole)
-              : action.lenient() ? asRebuilt(index.schema(), source) : index.schema().check(source);
+              : action.lenient() ? asRebuilt(index.schema(), source, featureLevel) : index.schema().check(source);
     } catch (ApiException refusal) {
       refusedByMapping = true;
       throw refusal;
@@ -405,11 +405,11 @@ final class PendingAction {
   }
 
   /** As a rebuild takes a stored listing: a value that does not fit is kept, and is not indexed. */
-  private static Schema.Checked asRebuilt(Schema schema, byte[] source) {
+  private static Schema.Checked asRebuilt(Schema schema, byte[] source, int featureLevel) {
     if (schema.next() != null) {
       throw ApiException.badRequest("the index is being redefined; restore into it afterwards");
     }
-    return schema.sources().checkLeniently(source);
+    return schema.sources().checkLeniently(source, featureLevel);
   }
 
   /** Ends the job, unless it has lost a race and may start again. */

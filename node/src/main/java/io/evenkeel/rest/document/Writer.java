@@ -436,14 +436,15 @@ final class Writer {
   }
 
   /** Returns where it stopped early, or else the number of all the jobs. */
-  private static int check(OpenIndex index, List<PendingAction> jobs, int from, int to) {
+  private int check(OpenIndex index, List<PendingAction> jobs, int from, int to) {
+    int featureLevel = indexes.featureLevel();
     long extraBytes = 0;
     for (int at = from; at < to; at++) {
       if (extraBytes > EXTRA_BYTES_PER_THREAD) {
         return at;
       }
       PendingAction job = jobs.get(at);
-      job.step(() -> job.check(index));
+      job.step(() -> job.check(index, featureLevel));
       extraBytes += job.extraBytes();
     }
     return jobs.size();
@@ -486,7 +487,7 @@ final class Writer {
         if (index == null) {
           return false;
         }
-        job.check(index);
+        job.check(index, indexes.featureLevel());
         JsonNode fields = job.newFields();
         if (fields != null) {
           coordinate(() -> indexes.proposeMappings(index, fields, permit));

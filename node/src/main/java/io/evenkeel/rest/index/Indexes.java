@@ -99,6 +99,10 @@ public final class Indexes {
     return coordination.map().featureLevel() >= WriteOp.BASIS_LEVEL;
   }
 
+  public int featureLevel() {
+    return coordination.map().featureLevel();
+  }
+
   public long nowMillis() {
     return clock.millis();
   }
