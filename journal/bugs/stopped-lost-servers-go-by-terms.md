@@ -17,7 +17,7 @@ Kind: lost data
 | Compare the times of the writes | The two sides' group clocks are unrelated |
 | Leave a note when the coordinators fall silent | A kill or a full disk can prevent the note, and then a write is lost. A missing proof only sets more aside |
 
-**Test.** `LeftoversTest.aWriteThatTwoLostHoldersMayHaveTakenApartIsContested` and the three after it, and `ReturnedServerIT.soDoesOneThatWasKilledBeforeItLearnedOfIt`, in which a pause stands for the partition. No test takes the write behind a real one.
+**Test.** `LeftoversTest.aWriteThatTwoLostHoldersMayHaveTakenApartIsContested` and the three after it, and `ReturnedServerIT.soDoesOneThatWasKilledBeforeItLearnedOfIt`, in which a pause stands for the partition. `ForkBehindACutIT` takes writes behind a real one, with coordinators on both sides.
 
 **Cost.** Two holders that crashed, or were stopped by an earlier release, and return after being declared lost, also set aside the old copies of what has since been edited or deleted. A stop takes up to 1 s longer when no coordinator answers.
 An index that the cluster has deleted meanwhile is set aside whole, in the groups that may have had writes apart or lost every holder. A deposed coordinator confirms no stop (`CleanStopTest`).

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +148,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
 
   /** Each coordinator's account of itself, in order. One that does not answer is not working. */
   public CompletableFuture<List<Standing>> standings() {
-    return askAll(new CoordinatorCalls.Inquire());
+    return askAll(each -> calls.call(each, new CoordinatorCalls.Inquire(), CALL_TIMEOUT));
   }
 
   /**
@@ -175,9 +176,17 @@ public final class RemoteCoordinators implements CoordinatorClient {
   /**
    * Tells every coordinator to stop waiting for that one, whose disk is gone for good. It needs no
    * leader. It reaches only those that are running now, so the operator reads their standings.
+   *
+   * <p>Each is told only once it has answered. A cut link would deliver the word when it is mended,
+   * and the coordinators behind it would then remove each other.
    */
   public CompletableFuture<List<Standing>> declareLost(int coordinator) {
-    return askAll(new CoordinatorCalls.Excuse(coordinator))
+    return askAll(
+            each ->
+                calls
+                    .call(each, new CoordinatorCalls.Inquire(), CALL_TIMEOUT)
+                    .thenCompose(
+                        _ -> calls.call(each, new CoordinatorCalls.Excuse(coordinator), CALL_TIMEOUT)))
         .thenApply(
             answers -> {
               if (answers.stream().allMatch(each -> each.equals(Standing.silent(each.name())))) {
@@ -187,13 +196,12 @@ public final class RemoteCoordinators implements CoordinatorClient {
             });
   }
 
-  private CompletableFuture<List<Standing>> askAll(NodeRequest<Standing> request) {
+  private CompletableFuture<List<Standing>> askAll(Function<Address, CompletableFuture<Standing>> ask) {
     List<CompletableFuture<Standing>> answers =
         IntStream.range(0, coordinators.size())
             .mapToObj(
                 i ->
-                    calls
-                        .call(coordinators.get(i), request, CALL_TIMEOUT)
+                    ask.apply(coordinators.get(i))
                         .exceptionally(_ -> Standing.silent("coordinator-" + i)))
             .toList();
     return Futures.all(answers);
