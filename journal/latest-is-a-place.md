@@ -27,5 +27,5 @@ A server that hears of a change of definition in its first map, or after it was 
 ## Limits
 
 - It takes feature level 17, since another router may take the restore over.
-- A server that was only paused, and then gets every version in turn, does not know that it is late.
+- Servers that were cut off together, and then get every version in turn, [do not know that they are late](bugs/paused-server-misdates-a-change.md).
 - One machine alone cannot know that its clock is wrong. Its moments go by that clock.

@@ -45,6 +45,7 @@ public final class SeenDefinitions {
 
   private final KeptRevisions<Revision> kept;
   private final Address self;
+  private final MapSource maps;
   private final Timeline timeline = new Timeline();
   private ClusterMap noted = ClusterMap.EMPTY;
   private long version;
@@ -52,8 +53,9 @@ public final class SeenDefinitions {
   /** That of the last map in this run, or 0. */
   private long seenVersion;
 
-  private SeenDefinitions(RecordStore store, Address self) {
+  private SeenDefinitions(RecordStore store, Address self, MapSource maps) {
     this.self = self;
+    this.maps = maps;
     kept =
         new KeptRevisions<>(
             store, Revision.class, each -> new long[] {each.mapVersion(), Hashes.of(each.key())});
@@ -65,7 +67,7 @@ public final class SeenDefinitions {
 
   public static void serve(
       Calls calls, Loop loop, MapSource maps, RecordStore store, InstantSource time) {
-    var seen = new SeenDefinitions(store, calls.self());
+    var seen = new SeenDefinitions(store, calls.self(), maps);
     maps.subscribe(loop, map -> seen.note(map, time.millis()));
     calls.serve(
         AskRevisions.class,
@@ -88,7 +90,7 @@ public final class SeenDefinitions {
   }
 
   private synchronized void note(ClusterMap map, long nowMillis) {
-    boolean late = seenVersion == 0 || (map.version() > seenVersion + 1 && isAway(map));
+    boolean late = seenVersion == 0 || maps.mayHearLate() || (map.version() > seenVersion + 1 && isAway(map));
     seenVersion = Math.max(seenVersion, map.version());
     if (map.version() > version && map.featureLevel() >= LEVEL && Timeline.mayDiffer(noted, map)) {
       var before = new LinkedHashSet<>(timeline.all());
