@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +64,9 @@ public final class Shipping {
   private final LogTarget target;
   private boolean resumed;
   private long savedMillis;
+
+  /** Says of an unfinished snapshot whether a job was at it when the last round began. */
+  private Predicate<Archive.Snapshot> underWay = _ -> false;
 
   /** The snapshots that the log is known to reach back to. */
   private final Set<SnapshotId> followed = new HashSet<>();
@@ -154,10 +158,24 @@ public final class Shipping {
         var _ = parts.coordination().submit(hold.release(), turn);
       }
     }
-    if (Math.abs(millis - savedMillis) >= SAVE_EVERY.toMillis()) {
-      turn.saveIfPossible(millis);
-      savedMillis = millis;
+    long neededMillis = Math.min(millis, awaitedStartMillis());
+    if (Math.abs(neededMillis - savedMillis) >= SAVE_EVERY.toMillis()) {
+      turn.saveIfPossible(neededMillis);
+      savedMillis = neededMillis;
     }
+  }
+
+  /**
+   * The start of the oldest snapshot that is being taken of an index with no log yet, or never. The
+   * log will need every write since then, however long that snapshot takes.
+   */
+  private long awaitedStartMillis() {
+    return target.all().stream()
+        .filter(each -> each.end() == null && underWay.test(each))
+        .filter(each -> !shipped.keySet().containsAll(each.indexes()))
+        .mapToLong(Archive.Snapshot::startMillis)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Does what must go on while a round is held up. */
@@ -213,6 +231,8 @@ public final class Shipping {
     var log = new Log(archive.blobs());
     // A snapshot that is about to end may begin the log of an index that is deleted by then.
     Set<SnapshotId> taking = parts.jobs().snapshotsBeingTaken();
+    boolean takesSequel = !Sequels.awaited(parts.jobs(), repository).isEmpty();
+    underWay = each -> taking.contains(each.id()) || (takesSequel && each.isHidden());
     target.list(archive);
     target.all().forEach(each -> lastNameMillis = Math.max(lastNameMillis, each.lastMillis()));
     followed.retainAll(Set.copyOf(Lists.map(target.snapshots(), Archive.Snapshot::id)));

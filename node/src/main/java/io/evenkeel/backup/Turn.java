@@ -24,9 +24,9 @@ public final class Turn implements Permit {
   }
 
   private final RouterMap.Entries<RepositoryJob> registry;
+  private final Holdup holdup = new Holdup();
   private volatile RepositoryJob job;
   private volatile Progress progress = Progress.UNKNOWN;
-  private volatile long heldUpSinceNanos;
   private volatile BiPredicate<ApiException, Duration> hopeless = (_, _) -> false;
 
   Turn(RouterMap.Entries<RepositoryJob> registry, RepositoryJob job) {
@@ -85,6 +85,7 @@ public final class Turn implements Permit {
   }
 
   void report(long done, long total) {
+    holdup.end();
     progress = new Progress(done, total, "");
   }
 
@@ -98,7 +99,7 @@ public final class Turn implements Permit {
    */
   void pause(ApiException trouble) {
     note(trouble);
-    if (hopeless.test(trouble, Duration.ofNanos(Platform.nanoTime() - heldUpSinceNanos))) {
+    if (hopeless.test(trouble, holdup.failed(Platform.nanoTime()))) {
       throw trouble;
     }
     Platform.parkNanos(PAUSE.toNanos());
@@ -107,7 +108,6 @@ public final class Turn implements Permit {
   void note(ApiException trouble) {
     Progress before = progress;
     if (before.trouble.isEmpty()) {
-      heldUpSinceNanos = Platform.nanoTime();
       LOG.warn("{} is held up: {}", job.key(), trouble.reason());
     }
     progress = new Progress(before.done, before.total, trouble.reason());

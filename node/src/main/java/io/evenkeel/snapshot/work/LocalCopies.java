@@ -22,10 +22,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -38,10 +38,18 @@ import java.util.stream.Collectors;
 public record LocalCopies(
     Source source, Loop loop, Supplier<ClusterMap> maps, Headroom headroom, LongSupplier searches) {
   /** About 2 ms of work, which is how long a search may have to wait for the core. */
-  private static final int PAGE_LISTINGS = 20;
+  private static final int PAGE_BYTES = 64 << 10;
 
-  /** The most of a core that a scan takes while searches come. See journal/snapshots.md. */
-  private static final float SHARE_BESIDE_SEARCHES = 1 / 16f;
+  /** The first page has so many, and no other has fewer. */
+  private static final int LEAST_PAGE_LISTINGS = 20;
+
+  private static final int MOST_PAGE_LISTINGS = 250;
+
+  /**
+   * The part of a core that a scan takes while searches come, and the least that it ever takes,
+   * since a backup that never ends is none. See journal/snapshots.md.
+   */
+  private static final float LEAST_SHARE = 1 / 16f;
 
   private static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -77,7 +85,7 @@ public record LocalCopies(
     readPages(
         indexId,
         range.first(),
-        from -> page(indexId, new HashRange(from, range.last())),
+        (from, limit) -> page(indexId, new HashRange(from, range.last()), limit),
         permit,
         reader);
     return mark;
@@ -98,12 +106,12 @@ public record LocalCopies(
     readPages(
         indexId,
         0,
-        _ -> {
+        (_, limit) -> {
           List<Listing> page = new ArrayList<>();
-          for (Listing next; page.size() < PAGE_LISTINGS && (next = frozen.next()) != null; ) {
+          for (Listing next; page.size() < limit && (next = frozen.next()) != null; ) {
             page.add(next);
           }
-          return new ScanPage(page, page.size() < PAGE_LISTINGS ? null : page.getLast().hash());
+          return new ScanPage(page, page.size() < limit ? null : page.getLast().hash());
         },
         permit,
         reader);
@@ -112,31 +120,31 @@ public record LocalCopies(
   private void readPages(
       long indexId,
       long firstHash,
-      LongFunction<ScanPage> pages,
+      BiFunction<Long, Integer, ScanPage> pages,
       Permit permit,
       Consumer<List<Listing>> reader) {
     long searched = searches.getAsLong();
     long quietFromNanos = loop.nowNanos();
+    int limit = LEAST_PAGE_LISTINGS;
     for (Long from = firstHash; from != null; ) {
       permit.require();
       long startNanos = Platform.threadCpuNanos();
       long askedNanos = loop.nowNanos();
-      ScanPage page = pages.apply(from);
+      ScanPage page = pages.apply(from, limit);
       long readNanos = loop.nowNanos() - askedNanos;
       page.listings().stream()
           .collect(Collectors.groupingBy(Listing::hash, LinkedHashMap::new, Collectors.toList()))
           .values()
           .forEach(reader);
       from = page.next();
+      limit = limitAfter(page);
       float share =
           headroom.share(Headroom.Work.SENDING, NO_GROUP, Headroom.Need.ELECTIVE, loop.nowNanos());
       if (searches.getAsLong() != searched) {
         searched = searches.getAsLong();
         quietFromNanos = loop.nowNanos() + QUIET_NANOS;
       }
-      if (loop.nowNanos() - quietFromNanos < 0) {
-        share = Math.min(share, SHARE_BESIDE_SEARCHES);
-      }
+      share = loop.nowNanos() - quietFromNanos < 0 ? LEAST_SHARE : Math.max(share, LEAST_SHARE);
       // On a busy machine, most of a read's time is spent waiting for a core.
       long workedNanos =
           Platform.threadCpuNanos() - startNanos + Math.min(readNanos, LONGEST_READ_NANOS);
@@ -147,12 +155,21 @@ public record LocalCopies(
     }
   }
 
+  /** A page has a cost of its own, which would be most of the work if listings are short. */
+  private static int limitAfter(ScanPage page) {
+    long bytes = page.listings().stream().mapToLong(Listing::bytes).sum();
+    return Math.clamp(
+        (long) PAGE_BYTES * page.listings().size() / Math.max(1, bytes),
+        LEAST_PAGE_LISTINGS,
+        MOST_PAGE_LISTINGS);
+  }
+
   /** It outwaits a change of members, so that the pages so far need not be read again. */
-  private ScanPage page(long indexId, HashRange range) {
+  private ScanPage page(long indexId, HashRange range, int limit) {
     for (int tries = 1; ; tries++) {
       var request =
           new ClientMessage.ScanGroup(
-              groupOf(range), indexId, range.first(), range.last(), PAGE_LISTINGS);
+              groupOf(range), indexId, range.first(), range.last(), limit);
       try {
         return completedFuture(request).thenComposeAsync(source.scan, loop).join();
       } catch (CompletionException e) {

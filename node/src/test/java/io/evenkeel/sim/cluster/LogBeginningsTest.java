@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.runtime.Lists;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.work.Shipper;
+import io.evenkeel.runtime.Wrapper;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,26 @@ class LogBeginningsTest {
           run.cluster.servers.forEach(ServerProcess::start);
           run.pass(20);
           assertThat(run.restoredUntil(run.add(2))).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void theServersAreNotToldToDiscardWritesSinceAFirstSnapshotThatIsStillBeingTaken() {
+    play(
+        run -> {
+          run.register("1s");
+          run.pass(200);
+          run.world.filter(
+              (_, _, message) ->
+                  message instanceof Wrapper call && call.content().toString().contains("work=Upload"));
+          run.ok("PUT", "/_snapshot/r/s", "");
+          long begun = run.cluster.whole.time.millis();
+          run.pass(150);
+          assertThat(Shipper.shippedMillis(run.cluster.map())).isLessThanOrEqualTo(begun);
+
+          run.world.filter((_, _, _) -> false);
+          run.pass(30);
+          assertThat(Shipper.shippedMillis(run.cluster.map())).isGreaterThan(begun);
         });
   }
 

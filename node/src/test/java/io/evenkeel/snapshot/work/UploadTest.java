@@ -8,6 +8,7 @@ import io.evenkeel.snapshot.Layer;
 import io.evenkeel.snapshot.Piece;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Sweep;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -46,6 +47,21 @@ class UploadTest {
     kept.keySet().forEach(group.archive::delete);
     Sweep.run(group.archive);
     assertThat(group.blobs.files).containsOnlyKeys("layers/notes.txt");
+  }
+
+  @Test
+  void shortListingsAreReadInPagesOfAboutAsManyBytesAsLongOnes() {
+    group.write(2000);
+    var limits = new ArrayList<Integer>();
+    group.pageSize = limit -> limits.add(limit) ? limit : 0;
+
+    Piece piece = group.pieceOf(group.snapshot("first"));
+
+    assertThat(group.restore(piece)).isEqualTo(group.contents());
+    long meanBytes = piece.itemBytes() / piece.items();
+    assertThat(limits.subList(1, limits.size()))
+        .isNotEmpty()
+        .allSatisfy(limit -> assertThat(limit * meanBytes).isBetween(40_000L, 100_000L));
   }
 
   @Test
