@@ -124,7 +124,7 @@ record BranchWitnesses(
     return OptionalLong.of(newest(heard, map));
   }
 
-  private boolean coordinatorsKnow(Branch branch, long fileMillis) {
+  boolean coordinatorsKnow(Branch branch, long fileMillis) {
     Optional<Outcome.Rejected> refusal;
     try {
       refusal =

@@ -3,6 +3,7 @@ package io.evenkeel.snapshot.blob;
 import io.evenkeel.runtime.ApiException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** A repository as it was registered, with OpenSearch's settings. They hold no secret. */
 public record Repository(String name, String type, Map<String, String> settings) {
@@ -36,6 +37,13 @@ public record Repository(String name, String type, Map<String, String> settings)
 
   public boolean readOnly() {
     return Boolean.parseBoolean(settings.get("readonly"));
+  }
+
+  /** The same files, whatever is shipped to them. */
+  public Repository withoutLog() {
+    var others = new TreeMap<>(settings);
+    others.remove(LOG_INTERVAL);
+    return new Repository(name, type, others);
   }
 
   /** Returns this, or throws a 400. */

@@ -5,6 +5,9 @@ import static io.evenkeel.sim.cluster.SnapshotRun.REPOSITORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.runtime.Wrapper;
+import io.evenkeel.snapshot.work.Work;
+import io.evenkeel.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +32,37 @@ class RestoreInPlaceTest {
   @Test
   void anIndexThatIsRestoredInPlaceIsLogged() {
     play(run -> assertThat(run.restoredUntil(run.writeAfterRestoreInPlace())).isEqualTo(2));
+  }
+
+  @Test
+  void soIsOneWhoseLogGetsAnotherIntervalMeanwhile() {
+    play(
+        run -> {
+          run.begin("1s");
+          dropAll(run, Work.Ship.class);
+          run.ok("DELETE", "/jobs", "");
+          var reply =
+              run.sendUntil(
+                  SnapshotRun.call("POST", "/_snapshot/r/s/_restore", "{'until': 'latest'}"),
+                  () -> true);
+          run.pass(1);
+          run.register("2s");
+          dropAll(run, Work.Upload.class);
+          assertThat(reply.get().status()).isEqualTo(200);
+          run.pass(8);
+          boolean open = run.send("GET", "/jobs/_count", "").status() == 200;
+          assertThat(open).as("open before its log has begun").isFalse();
+          run.world.filter((_, _, _) -> false);
+          run.pass(15);
+          assertThat(run.restoredUntil(run.add(2))).isEqualTo(2);
+        });
+  }
+
+  private static void dropAll(BackupScript run, Class<? extends Work> kind) {
+    run.world.filter(
+        (_, _, message) ->
+            message instanceof Wrapper call
+                && call.content().toString().contains("work=" + kind.getSimpleName()));
   }
 
   @Test
@@ -179,6 +213,27 @@ class RestoreInPlaceTest {
           run.pass(3);
           assertThat(run.jobs()).isOne();
           assertThat(run.cluster.map().registry().toString()).doesNotContain("held/");
+        });
+  }
+
+  @Test
+  @KnownBug(value = "moments-among-scanned-writes", failsAt = "the moment of the outage")
+  void itThenHasTheMomentsSinceThatRestoreToo() {
+    play(
+        run -> {
+          run.begin("1s");
+          run.ok("PUT", "/_snapshot/other", "{'type': 'fs', 'settings': {'location': 'other'}}");
+          run.ok("PUT", "/_snapshot/other/s?wait_for_completion", "");
+          Runnable mount = run.unmount();
+          run.ok("DELETE", "/jobs", "");
+          run.ok("POST", "/_snapshot/other/s/_restore?wait_for_completion", "");
+          long moment = run.add(2);
+          run.add(3);
+          mount.run();
+          run.pass(15);
+          var answer = run.restore(moment);
+          assertThat(answer.status()).as("%s", answer).isIn(200, 400);
+          assertThat(answer.status()).as("the moment of the outage: %s", answer).isEqualTo(200);
         });
   }
 }
