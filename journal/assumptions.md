@@ -18,6 +18,18 @@ In these the two runs do differ, so a fix exists. Neither is made, and each woul
 - **The coordinators keep their disks, but had not yet heard of the write.** They learn within seconds. Telling them before each acknowledgement would close that gap. But it would add their round trip and fsync to every write, and stop writes while they are down. It is [an open bug](bugs/old-disks-before-the-coordinators-hear.md).
 - **A repository's log has the write.** This is no longer assumed: see [the fix](bugs/old-disks-go-green-beside-the-log.md). Asking the repository before each start was rejected, since a cluster could then not start while its repository is out.
 
+## A second reading
+
+Another model read the arguments again, and asked of each whether some system could do better. The manual now has two tables.
+
+| Fault | Verdict |
+|---|---|
+| Running nodes are declared lost | It holds if they are most of the coordinators, since nobody is left to arbitrate. For servers alone it is a choice: leases from the coordinators would fence them. `ForkBehindACutIT` shows that both histories are kept. |
+| A clock that stops | A choice. Asking a second member for each read needs no clock, and costs every search a round. |
+| A held request | It holds only for one that carries no order. A proxy's date, or an index's uuid in its deletion, would give one, and neither is read. |
+| Damage to the last copy | It holds only for bytes that exist nowhere else. The recovery reads no repository. |
+| Moments in an outage of the repository | It holds only in the limit. [What goes before that](bugs/moments-among-scanned-writes.md) is a choice. |
+
 ## The changed tests
 
 The same check read the changes to tests since `7b49efde`. Most turn a 429 into a `noop`, and still assert what is stored. These had lost something, and have it back. The first then showed [a bug](bugs/relay-stays-strained.md).

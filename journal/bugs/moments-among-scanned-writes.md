@@ -1,16 +1,26 @@
-# Moments among writes that no member has kept are refused
+# Some moments of a repository's outage are refused
 
 Status: partly fixed
 Kind: other
 
-**Found by** a review of the known limits of backups.
+**Found by** a review of the known limits of backups, and a tester who checked its argument.
 
-**Cause.** A new member has no entries from before it joined. If rounds are held up while all of a group's members are replaced, a scan finds the writes, but not their times or the versions that they replaced. It is the same after an outage that nearly fills a server's disk, and for deletes on a full disk. Earlier and later moments, and `latest`, are whole.
+**Cause.** A log needs the entries that the servers have kept. If none has them, a scan finds the writes, but not their times or the versions that they replaced. Earlier and later moments, and `latest`, are whole. That happened when all of a group's members were replaced while rounds were held up, for every delete on a full disk, and whenever a disk was 93% used in an outage, though the entries took a few KB.
 
-**Fix.** Entries stay while a log is behind, with no limit but the disk, and a copy of a group brings those that are unshipped. A scan reads one state of the store, so moments from that state's last write on can be restored, however long it takes.
+**Fix.**
 
-**What is left.** Within 2% of a full disk a server drops them, so that no write is refused for their sake, and their moments are refused. Each needs the versions that later writes replaced, and no bounded disk holds those through an unbounded outage. The only other course is to refuse writes because a backup is out.
+- Entries stay while a log is behind, and a copy of a group brings those that are unshipped. A scan reads one state of the store, so moments from that state's last write on can be restored, however long it takes.
+- A full disk keeps its deletes too, until its reserve is spent.
+- A nearly full disk drops unshipped entries only if they take 0.5% of it, or if it refuses even deletes. RocksDB gives their size, so that holds after a restart. Health is then red until the log has caught up.
 
-**Test.** `DeletedIndexLogTest.lastWritesAreShippedThoughEveryServerIsReplacedWhileNoRouterRuns`, `LogTest.asFewAreRefusedWithPagesOfTheRealSize`, `EntryHistoryTest` and `LongOutageTest`. `LogOnFullDisksTest` shows the refusal, and has the open case.
+**What is left.** No bounded disk holds an unbounded outage, so a system must then refuse writes or moments. These are choices:
 
-**Cost.** One change of the map every five minutes for each log. An outage can make a disk low. From feature level 16, a copy also sends the group's last one to six minutes of writes, or more if a log is behind.
+| Moments are refused | What else could be done |
+|---|---|
+| Once the entries are dropped, for the whole outage | Refuse writes instead. Or keep the oldest entries, and so the outage's first moments, which needs a stretch that ends short of the group's state. |
+| After 2,000 unshipped changes of definition, or 4 Mi characters | Read them from the disk, and not from memory |
+| Between a restore in place and the return of a repository that missed it | Keep that restore's source until the repository has a copy |
+
+**Test.** `DeletedIndexLogTest.lastWritesAreShippedThoughEveryServerIsReplacedWhileNoRouterRuns`, `LogTest.asFewAreRefusedWithPagesOfTheRealSize`, `EntryHistoryTest`, `LongOutageTest` and `LogOnFullDisksTest`. These are expected to fail: `LogOnFullDisksTest.itIsNotRefused`, `ForgottenDefinitionsTest.noneIsForgottenWhileTheDisksHaveRoom` and `RestoreInPlaceTest.itThenHasTheMomentsSinceThatRestoreToo`.
+
+**Cost.** One change of the map every five minutes for each log. An outage can make a disk low, and up to 0.5% of a full one may be history. With a log, a delete on a full disk writes its entry twice, so the reserve lasts for fewer. A copy also sends the group's last one to six minutes of writes, or more if a log is behind.

@@ -37,6 +37,7 @@ class MessageLayoutsTest {
               "statistics.TermCounts",
               "store.Entry",
               "vitals.Cold",
+              "vitals.DroppedHistory",
               "vitals.Joiner",
               "vitals.Stuck",
               "vitals.Troubles")

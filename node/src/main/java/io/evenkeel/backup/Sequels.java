@@ -60,7 +60,8 @@ record Sequels(SnapshotParts parts, Turn turn) {
     boolean inPlace =
         filled.stream().anyMatch(index -> RestoreNote.of(index).index().equals(index.name()));
     for (RepositoryJob log : parts.jobs().known(RepositoryJob.Kind.LOG)) {
-      boolean atOnce = atLevel && log.repository().withoutLog().equals(turn.job().repository().withoutLog());
+      boolean atOnce =
+          atLevel && log.repository().withoutLog().equals(turn.job().repository().withoutLog());
       if (atOnce ? !tryToTake(all) : inPlace) {
         RepositoryJob late =
             RepositoryJob.of(RepositoryJob.Kind.SEQUEL, log.repository(), new SnapshotId("", ""))

@@ -7,7 +7,6 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -186,7 +185,9 @@ public final class RemoteCoordinators implements CoordinatorClient {
                 calls
                     .call(each, new CoordinatorCalls.Inquire(), CALL_TIMEOUT)
                     .thenCompose(
-                        _ -> calls.call(each, new CoordinatorCalls.Excuse(coordinator), CALL_TIMEOUT)))
+                        _ ->
+                            calls.call(
+                                each, new CoordinatorCalls.Excuse(coordinator), CALL_TIMEOUT)))
         .thenApply(
             answers -> {
               if (answers.stream().allMatch(each -> each.equals(Standing.silent(each.name())))) {
@@ -196,7 +197,8 @@ public final class RemoteCoordinators implements CoordinatorClient {
             });
   }
 
-  private CompletableFuture<List<Standing>> askAll(Function<Address, CompletableFuture<Standing>> ask) {
+  private CompletableFuture<List<Standing>> askAll(
+      Function<Address, CompletableFuture<Standing>> ask) {
     List<CompletableFuture<Standing>> answers =
         IntStream.range(0, coordinators.size())
             .mapToObj(

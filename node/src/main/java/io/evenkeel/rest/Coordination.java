@@ -29,6 +29,7 @@ import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.Cold;
 import io.evenkeel.vitals.DiskReport;
+import io.evenkeel.vitals.DroppedHistory;
 import io.evenkeel.vitals.Stuck;
 import io.evenkeel.vitals.Troubles;
 import io.evenkeel.wire.Codec;
@@ -159,6 +160,7 @@ public final class Coordination {
     health = health.withStuck(map, roll.troubles(Stuck.class).stream().map(Stuck::server).toList());
     health = health.withCold(map, roll.troubles(Cold.class).stream().map(Cold::server).toList());
     health = troubles.addMemoryTo(troubles.addUnsearchableTo(health, map), map);
+    health = DroppedHistory.addTo(health, roll);
     for (Lapse lapse : roll.troubles(Lapse.class)) {
       health = health.with(Health.Status.YELLOW, lapse.problem(map));
     }

@@ -61,6 +61,11 @@ public record DiskSpace(long freeBytes, long sizeBytes, @Since(16) Inodes inodes
     return reaches(FULL_PERCENT - 2);
   }
 
+  /** How far that many bytes go towards the marks, of which 1 is the whole way from empty. */
+  public double partOf(long bytes) {
+    return (double) bytes / Math.clamp(sizeBytes, 1, LARGEST_BYTES);
+  }
+
   private boolean reaches(int percent) {
     return reaches(percent, freeBytes, Math.min(sizeBytes, LARGEST_BYTES)) || inodesReach(percent);
   }

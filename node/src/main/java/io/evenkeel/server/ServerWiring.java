@@ -36,6 +36,7 @@ import io.evenkeel.tree.SharedWork;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.Cold;
 import io.evenkeel.vitals.DiskReport;
+import io.evenkeel.vitals.DroppedHistory;
 import io.evenkeel.vitals.Joiner;
 import io.evenkeel.vitals.Logbook;
 import io.evenkeel.vitals.Resources;
@@ -170,6 +171,10 @@ public final class ServerWiring implements AutoCloseable {
   private List<Object> tellTroubles() {
     var all = new ArrayList<>(troubles.get().told());
     placement.lapse().ifPresent(all::add);
+    if (host.maps.current().featureLevel() >= DroppedHistory.LEVEL
+        && replication.history().hasDroppedUnshipped()) {
+      all.add(new DroppedHistory(host.maps.current().server(self).name()));
+    }
     if (replication.isStuck()) {
       all.add(new Stuck(self));
     }

@@ -142,6 +142,11 @@ public interface Disk extends AutoCloseable {
     return space().isFull();
   }
 
+  /** About how much of the room that {@link #space} goes by a range of keys takes, from 0 to 1. */
+  default double partTaken(Table table, byte[] from, byte[] to) {
+    return 0;
+  }
+
   /** Notes that a large range was deleted, whose room must not wait for further writes. */
   default void madeRoom() {}
 

@@ -1,6 +1,7 @@
 package io.evenkeel.store;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class EntryHistory {
   /**
    * Entries are kept for this period and the next. One ends early if it has {@link #PERIOD_BYTES}.
-   * None ends while a log needs the one before it, unless the disk is nearly full.
+   * None ends while a log needs the one before it, unless the disk is nearly full and they take a
+   * fair part of it.
    */
   static final Duration PERIOD = Duration.ofMinutes(15);
 
@@ -41,6 +43,9 @@ public final class EntryHistory {
   private static final long CHECK_BYTES = 1 << 20;
 
   private static final Duration CHECK = Duration.ofSeconds(10);
+
+  /** Less of the disk than this is not worth any moment, until even deletes are refused. */
+  private static final double PART_WORTH_FREEING = 0.005;
 
   private static final int LINK_ROW = 0;
   private static final int ENTRY_ROW = 1;
@@ -58,8 +63,8 @@ public final class EntryHistory {
   }
 
   private final RecordStore store;
-  private LongSupplier clock = () -> 0;
-  private LongSupplier shippedMillis = () -> Long.MAX_VALUE;
+  private volatile LongSupplier clock = () -> 0;
+  private volatile LongSupplier shippedMillis = () -> Long.MAX_VALUE;
   private volatile long period = 1;
   private long lastUsedPeriod = -1;
   private long periodBytes;
@@ -69,6 +74,9 @@ public final class EntryHistory {
 
   /** No entry of the period before is later than this. It is 0 until the clock has a time. */
   private long periodStartMillis;
+
+  /** No entry that was dropped to make room is later than this. */
+  private volatile long droppedUntilMillis;
 
   public EntryHistory(RecordStore store) {
     this.store = store;
@@ -124,7 +132,7 @@ public final class EntryHistory {
   /** Gives the steps that keep an entry, from its row in the group's log. */
   Function<byte[], List<Disk.Step>> keep(
       int group, int depth, LogPoint previous, Marks previousMarks, Entry entry) {
-    if (entry.millis() == 0 || store.space().isFull()) {
+    if (entry.millis() == 0 || store.space() == DiskSpace.Level.EXHAUSTED) {
       return _ -> List.of();
     }
     count(entry.bytes());
@@ -150,11 +158,40 @@ public final class EntryHistory {
     long shipped = shippedMillis.getAsLong();
     boolean due = periodAge.compareTo(PERIOD) >= 0 || periodBytes >= PERIOD_BYTES;
     boolean tight = lastUsedPeriod >= period - 1 && store.disk().isNearlyFull();
-    boolean overgrown =
-        previousBytes > 2 * PERIOD_BYTES || shipped < nowMillis() - PERIOD.toMillis();
-    if (tight ? due || overgrown : due && shipped >= periodStartMillis) {
+    boolean overgrown = previousBytes > 2 * PERIOD_BYTES || isHeldUp(shipped);
+    boolean forRoom = tight && (due || overgrown) && isWorthFreeing();
+    if (forRoom || (due && shipped >= periodStartMillis)) {
+      if (shipped < periodStartMillis && hasEntriesBefore(period)) {
+        droppedUntilMillis = periodStartMillis;
+      }
       endPeriod(tight && previousBytes >= CHECK_BYTES ? store.disk()::madeRoom : () -> {});
     }
+  }
+
+  /** A log that is well says how far it has shipped several times in a period. */
+  private boolean isHeldUp(long shipped) {
+    return shipped < nowMillis() - PERIOD.toMillis();
+  }
+
+  private boolean isWorthFreeing() {
+    return store.space() == DiskSpace.Level.EXHAUSTED
+        || store
+                .disk()
+                .partTaken(Disk.Table.LOG, Keys.history(period - 1), Keys.history(period + 1))
+            >= PART_WORTH_FREEING;
+  }
+
+  private boolean hasEntriesBefore(long end) {
+    try (Disk.Cursor rows =
+        store.disk().cursor(Disk.Table.LOG, Keys.history(end - 1), Keys.history(end))) {
+      return rows.next() != null;
+    }
+  }
+
+  /** Whether it has made room by dropping entries that a log which is held up still needs. */
+  public boolean hasDroppedUnshipped() {
+    long shipped = shippedMillis.getAsLong();
+    return shipped < droppedUntilMillis && isHeldUp(shipped);
   }
 
   private void endPeriod(Runnable whenDeleted) {

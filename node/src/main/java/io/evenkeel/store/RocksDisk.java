@@ -234,6 +234,11 @@ public final class RocksDisk implements Disk {
   }
 
   @Override
+  public double partTaken(Table table, byte[] from, byte[] to) {
+    return whileOpen(() -> room.partTaken(table, from, to));
+  }
+
+  @Override
   public void madeRoom() {
     janitor.recordsDropped(RocksJanitor.WORTHWHILE_BYTES);
   }

@@ -3,11 +3,15 @@ package io.evenkeel.store;
 import io.evenkeel.runtime.DiskReserve;
 import io.evenkeel.runtime.DiskSpace;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 
 /**
  * Says what a store still has room for. One write that finds none would fail the store, and its
@@ -66,6 +70,20 @@ final class RocksRoom {
   /** As {@link Disk#isNearlyFull}. */
   boolean isNearlyFull() throws RocksDBException {
     return settled(DiskSpace.of(folder)).isNearlyFull();
+  }
+
+  /** As {@link Disk#partTaken}. It leaves out blobs. */
+  double partTaken(Disk.Table table, byte[] from, byte[] to) {
+    try (var first = new Slice(from);
+        var end = new Slice(to)) {
+      long[] bytes =
+          db.getApproximateSizes(
+              tables.of(table),
+              List.of(new Range(first, end)),
+              SizeApproximationFlag.INCLUDE_FILES,
+              SizeApproximationFlag.INCLUDE_MEMTABLES);
+      return DiskSpace.of(folder).partOf(bytes[0]);
+    }
   }
 
   /** As {@link Disk#spaceToGrow}. */

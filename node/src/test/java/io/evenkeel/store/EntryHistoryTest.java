@@ -91,6 +91,24 @@ class EntryHistoryTest {
     add(at(1, 1), at(1, 2), 20);
 
     kept.disk.space = DiskSpace.Level.FULL;
+    kept.disk.partTaken = 0.01;
+    assertThat(kept.history().hasDroppedUnshipped()).isFalse();
+    kept.pass(Duration.ofSeconds(25));
+    assertThat(kept.hasRows()).isFalse();
+    assertThat(kept.history().hasDroppedUnshipped()).isTrue();
+  }
+
+  @Test
+  void aFewAreKeptOnAFullDiskUntilItsReserveIsSpent() {
+    kept.history().keepAfter(() -> 5);
+    kept.disk.space = DiskSpace.Level.FULL;
+    kept.disk.partTaken = 0.001;
+    kept.pass(Duration.ofSeconds(2));
+    add(at(1, 0), at(1, 1), 10);
+    kept.pass(EntryHistory.PERIOD.multipliedBy(3));
+    assertThat(times(0, at(1, 1))).contains(List.of(10L));
+
+    kept.disk.space = DiskSpace.Level.EXHAUSTED;
     kept.pass(Duration.ofSeconds(25));
     assertThat(kept.hasRows()).isFalse();
   }

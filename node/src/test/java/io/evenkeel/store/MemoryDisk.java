@@ -176,6 +176,9 @@ public final class MemoryDisk {
   /** What it says of its room. Writes succeed all the same. */
   public DiskSpace.Level space = DiskSpace.Level.AMPLE;
 
+  /** What part of its room it says that any range of keys takes. */
+  public double partTaken;
+
   /** Whether a few more groups would fill it, though its room is ample. */
   public boolean tight;
 
@@ -262,6 +265,11 @@ public final class MemoryDisk {
     @Override
     public DiskSpace.Level space() {
       return space;
+    }
+
+    @Override
+    public double partTaken(Table table, byte[] from, byte[] to) {
+      return partTaken;
     }
 
     @Override

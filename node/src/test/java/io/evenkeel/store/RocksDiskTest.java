@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.evenkeel.rescue.Rescue;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Niceness;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.testing.Syncs;
@@ -99,6 +100,25 @@ class RocksDiskTest {
           }
         }
       }
+    }
+  }
+
+  @Test
+  void itKnowsWhatARangeTakesAlsoAfterReopening() {
+    var random = new SplittableRandom(1);
+    var batch = new ArrayList<Disk.Step>();
+    for (int i = 0; i < 200; i++) {
+      byte[] value = new byte[20_000];
+      random.nextBytes(value);
+      batch.add(new Disk.Step.Put(Disk.Table.LOG, key(i), value));
+    }
+    try (Disk disk = RocksDisk.open(folder())) {
+      sync(disk, batch);
+    }
+    try (Disk disk = RocksDisk.open(folder())) {
+      DiskSpace space = DiskSpace.of(folder());
+      assertThat(disk.partTaken(Disk.Table.LOG, key(0), key(100)))
+          .isBetween(space.partOf(1_000_000), space.partOf(3_000_000));
     }
   }
 

@@ -362,7 +362,9 @@ final class PendingAction {
       result =
           fenced != null
               ? fenced.check(index.schema(), source, whole)
-              : action.lenient() ? asRebuilt(index.schema(), source, featureLevel) : index.schema().check(source);
+              : action.lenient()
+                  ? asRebuilt(index.schema(), source, featureLevel)
+                  : index.schema().check(source);
     } catch (ApiException refusal) {
       refusedByMapping = true;
       throw refusal;

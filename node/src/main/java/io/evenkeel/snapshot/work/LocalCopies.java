@@ -168,8 +168,7 @@ public record LocalCopies(
   private ScanPage page(long indexId, HashRange range, int limit) {
     for (int tries = 1; ; tries++) {
       var request =
-          new ClientMessage.ScanGroup(
-              groupOf(range), indexId, range.first(), range.last(), limit);
+          new ClientMessage.ScanGroup(groupOf(range), indexId, range.first(), range.last(), limit);
       try {
         return completedFuture(request).thenComposeAsync(source.scan, loop).join();
       } catch (CompletionException e) {

@@ -90,7 +90,8 @@ public final class SeenDefinitions {
   }
 
   private synchronized void note(ClusterMap map, long nowMillis) {
-    boolean late = seenVersion == 0 || maps.mayHearLate() || (map.version() > seenVersion + 1 && isAway(map));
+    boolean late =
+        seenVersion == 0 || maps.mayHearLate() || (map.version() > seenVersion + 1 && isAway(map));
     seenVersion = Math.max(seenVersion, map.version());
     if (map.version() > version && map.featureLevel() >= LEVEL && Timeline.mayDiffer(noted, map)) {
       var before = new LinkedHashSet<>(timeline.all());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,26 @@ class ForgottenDefinitionsTest {
           assertThat(run.send("GET", "/_index_template/gone", "").status()).isEqualTo(404);
           assertThat(restored(run, "jobs", shipped, true)).contains("first");
           assertThat(run.send("GET", "/_index_template/gone", "").status()).isEqualTo(200);
+        });
+  }
+
+  @Test
+  @KnownBug(value = "moments-among-scanned-writes", failsAt = "the forgotten moment")
+  void noneIsForgottenWhileTheDisksHaveRoom() {
+    play(
+        run -> {
+          run.begin("1s");
+          run.unmounted(
+              () -> {
+                label(run, "first");
+                unshipped = moment(run);
+                label(run, "second");
+                overflow(run);
+              });
+          run.pass(10);
+          Answer answer = restore(run, "jobs", unshipped, false);
+          assertThat(answer.status()).as("%s", answer).isIn(200, 400);
+          assertThat(answer.status()).as("the forgotten moment: %s", answer).isEqualTo(200);
         });
   }
 

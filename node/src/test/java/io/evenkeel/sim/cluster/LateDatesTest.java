@@ -46,7 +46,8 @@ class LateDatesTest {
   }
 
   /** The fault keeps that many servers from hearing of a change, and returns what ends it. */
-  private static void play(int count, BiFunction<BackupScript, List<ServerProcess>, Runnable> fault) {
+  private static void play(
+      int count, BiFunction<BackupScript, List<ServerProcess>, Runnable> fault) {
     new BackupScript(
             _ -> new SimCluster.Shape(3, count + 2, 1, 3, 3, 1),
             run -> {
@@ -57,11 +58,11 @@ class LateDatesTest {
               run.unmounted(
                   () -> {
                     run.add(2);
-Runnable end = fault.apply(run, late);
+                    Runnable end = fault.apply(run, late);
                     run.ok(
                         "PUT", "/jobs/_mapping", "{'properties': {'city': {'type': 'keyword'}}}");
                     run.pass(1);
- moment.set(run.cluster.whole.time.millis());
+                    moment.set(run.cluster.whole.time.millis());
                     run.pass(1);
                     end.run();
                     run.pass(15);

@@ -4,10 +4,10 @@ import static io.evenkeel.sim.cluster.BackupScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Lists;
+import io.evenkeel.runtime.Wrapper;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.work.Shipper;
-import io.evenkeel.runtime.Wrapper;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,7 +37,8 @@ class LogBeginningsTest {
           run.pass(200);
           run.world.filter(
               (_, _, message) ->
-                  message instanceof Wrapper call && call.content().toString().contains("work=Upload"));
+                  message instanceof Wrapper call
+                      && call.content().toString().contains("work=Upload"));
           run.ok("PUT", "/_snapshot/r/s", "");
           long begun = run.cluster.whole.time.millis();
           run.pass(150);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Lists;
-import io.evenkeel.snapshot.work.Witness;
 import io.evenkeel.runtime.Wrapper;
+import io.evenkeel.snapshot.work.Witness;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

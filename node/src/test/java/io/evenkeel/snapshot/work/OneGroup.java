@@ -181,7 +181,9 @@ final class OneGroup implements RecordReader, AutoCloseable {
     return listings.get(hash);
   }
 
-  /** Writes go on between its pages, taken to be of 20, as they do between those of {@link #page}. */
+  /**
+   * Writes go on between its pages, taken to be of 20, as they do between those of {@link #page}.
+   */
   @Override
   public Scan scanFrom(int group, long indexId, long firstHash) {
     List<Listing> frozen = List.copyOf(listings.tailMap(firstHash).values());

@@ -3,11 +3,11 @@ package io.evenkeel.tools.verify.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.config.Lifetime;
 import io.evenkeel.runtime.Wait;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
-import io.evenkeel.config.Lifetime;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeFolder;
 import io.evenkeel.tools.local.NodeLayout;
@@ -102,7 +102,8 @@ class ForkBehindACutIT {
 
   private boolean isSetAside(String id) {
     return setAside().stream()
-        .anyMatch(line -> line.contains("\"_id\":\"" + id + "\"") && line.contains(source("other")));
+        .anyMatch(
+            line -> line.contains("\"_id\":\"" + id + "\"") && line.contains(source("other")));
   }
 
   private List<String> setAside() {
