@@ -269,7 +269,8 @@ So a core had half as many listings as in the aim, but three times the starting 
 | That, and no group answers until all are compared and the kernel is rehearsed. Not kept. | 60 | 1,661 | 37 | 91 |
 | **The first, and a router holds 256 searches while they find no server** | 50; 49 | 4,037; 4,708 | 44; 48 | 97; 94 |
 
-At 1,500 searches a second, 0.3.0 had its first complete answer after 48 s, a write of 64 s, and green after 76 s. The first row's build had none in 57 s at that rate, and a write of 65 s. So **leading early gained nothing under this load**, though every group took writes after 17 s.
+At 1,500 searches a second, 0.3.0 had its first complete answer after 48 s, and a write of 64 s. The first row's build had none in 57 s at that rate, and a write of 65 s. So **leading early gained nothing under this load**, though every group took writes after 17 s.
+In no run was the cluster green before `bench` stopped, which it did at 77 s in the table. It took 14 to 29 s more, mostly to count words.
 
 | CPU s of all nodes in the last row, of 20 in each 5 s | At 10 s | 20 | 30 | 50 | 70 |
 |---|--:|--:|--:|--:|--:|
