@@ -14,6 +14,8 @@ public enum HeapShare {
   /** One search at a time may overdraw it. */
   WORKING_MEMORY(16),
   KEYWORD_NOTES(16),
+  /** A cache that the collector may take back. */
+  SCRIPTS(32),
   ARRIVING_MESSAGES(3),
   PINNED_PLACES(10),
 

@@ -3,6 +3,7 @@ package io.evenkeel.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenkeel.index.segment.Batch;
 import io.evenkeel.index.segment.LiveSegment;
@@ -131,6 +132,11 @@ class LargeIndexTest {
   }
 
   @Test
+  void scriptsKeepLittleBetweenSearchesAndSegments() throws IOException {
+    SmallHeap.assertRuns(96, LargeScripts.class);
+  }
+
+  @Test
   void noKindOfAggregationOrSortIsLeftOut() {
     List<Plan> plans = bodies().stream().map(LargeIndexTest::plan).toList();
 
@@ -207,6 +213,29 @@ class LargeIndexTest {
     }
   }
 
+  static final class LargeScripts {
+    private LargeScripts() {}
+
+    public static void main(String[] args) {
+      var one = SmallIndex.deltas(SCHEMA, List.of(EveryKind.listing(1)));
+      var index = Collections.nCopies(100, one.getFirst());
+      String doubling = "String s = `α` + doc.pay.value;" + "s += s;".repeat(16);
+      String lists = "[" + "[[[[[[[[{}]]]]]]]],".repeat(9000) + "1]";
+      String key = "{'_script':{'type':'number','script':{'source':'%s','params':{'v':%s}}}}";
+
+      for (int n = 0; n < 20; n++) {
+        assertThat(SmallIndex.search(one, plan("'sort':" + key.formatted(n, lists))).total())
+            .isOne();
+      }
+      String longTexts = key.formatted(doubling + "String t = s + s; t.length()", 1);
+      assertThat(SmallIndex.search(index, plan("'size':100,'sort':" + longTexts)).hits())
+          .hasSize(100);
+      String several = String.join(",", Collections.nCopies(3, key.formatted("1", lists)));
+      assertThat(catchThrowable(() -> SmallIndex.search(one, plan("'sort':[" + several + "]"))))
+          .hasMessageContaining("working memory");
+    }
+  }
+
   static final class ManyLetters {
     private ManyLetters() {}
 
@@ -248,6 +277,6 @@ class LargeIndexTest {
   }
 
   private static byte[] json(String text) {
-    return text.replace('\'', '"').getBytes(UTF_8);
+    return text.replace('\'', '"').replace('`', '\'').getBytes(UTF_8);
   }
 }

@@ -37,7 +37,7 @@ final class FunctionBounds {
   private final Rescoring rescoring;
 
   /** Starts with all the slots of a segment. */
-  FunctionBounds(Rescoring rescoring, Segment segment, float mostScore) {
+  FunctionBounds(Rescoring rescoring, Segment segment, float mostScore, Scratch scratch) {
     this.rescoring = rescoring;
     reaches = new Reach[rescoring.parts().size()];
     values = new double[reaches.length];
@@ -50,7 +50,7 @@ final class FunctionBounds {
             case Formula.FieldValue f -> most(f, segment);
             case Formula.Feature f -> f.of(Float.MAX_VALUE);
             case Formula.Scripted f -> {
-              var script = new ScriptBounds(f, segment, mostScore);
+              var script = new ScriptBounds(f, segment, mostScore, scratch);
               scripts[i] = script;
               yield script.most();
             }

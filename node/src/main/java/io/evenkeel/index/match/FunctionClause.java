@@ -29,7 +29,7 @@ final class FunctionClause extends Scoring {
   /** {@code filters} has a choice for each of the rescoring's parts, and requires none. */
   FunctionClause(
       Clause query, AnyOf filters, Rescoring rescoring, Segment segment, Scratch scratch) {
-    double most = new FunctionBounds(rescoring, segment, query.ceiling).most();
+    double most = new FunctionBounds(rescoring, segment, query.ceiling, scratch).most();
     super(AllOf.of(query, filters), ceiling(rescoring, query, most));
     mostFactor = most;
     this.query = query;

@@ -46,7 +46,7 @@ final class FunctionTiers {
     this.rescoring = rescoring;
     this.segment = segment;
     this.collector = collector;
-    bounds = new FunctionBounds(rescoring, segment, query.ceiling);
+    bounds = new FunctionBounds(rescoring, segment, query.ceiling, collector.scratch);
     scratch = collector.scratch;
   }
 

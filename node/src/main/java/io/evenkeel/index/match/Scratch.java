@@ -6,9 +6,12 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.query.plan.Bm25;
+import io.evenkeel.query.plan.Script;
 import io.evenkeel.query.result.AnswerRoom;
+import io.evenkeel.query.script.SearchScript;
 import io.evenkeel.runtime.ApiException;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -58,6 +61,7 @@ public final class Scratch {
   private final float[] averageLengths = new float[LENGTH_TABLES];
   private final float[][] lengthFactors = new float[LENGTH_TABLES][];
   private final List<ClauseMemory> clauses = new ArrayList<>();
+  private final IdentityHashMap<Script, SearchScript> scripts = new IdentityHashMap<>(0);
   private int nextTable;
   private int nearTerms;
   private long heldBytes;
@@ -81,6 +85,18 @@ public final class Scratch {
   ClauseMemory newClauseMemory() {
     clauses.add(new ClauseMemory(this));
     return clauses.getLast();
+  }
+
+  /** One of the plan's scripts, which is made ready and paid for once for all segments. */
+  SearchScript ready(Script script, SearchScript.Use use) {
+    SearchScript ready = scripts.get(script);
+    if (ready == null) {
+      memory.take(SearchScript.paramsBytes(script));
+      ready = SearchScript.of(script, use);
+      memory.take(ready.ownBytes());
+      scripts.put(script, ready);
+    }
+    return ready;
   }
 
   boolean tryCache(long bytes) {
@@ -122,6 +138,9 @@ public final class Scratch {
 
     budget.restart();
     clauses.clear();
+    if (!scripts.isEmpty()) {
+      scripts.clear();
+    }
     heldBytes = 0;
     cachedBytes = 0;
     positions = 0;

@@ -57,10 +57,10 @@ final class ScriptBounds {
   /** How many leads have split the slots at hand. */
   private int depth;
 
-  ScriptBounds(Formula.Scripted formula, Segment segment, float mostScore) {
+  ScriptBounds(Formula.Scripted formula, Segment segment, float mostScore, Scratch scratch) {
     this.formula = formula;
     fields = formula.script().fields();
-    script = SearchScript.of(formula.script(), SearchScript.Use.SCORE);
+    script = scratch.ready(formula.script(), SearchScript.Use.SCORE);
     allScores = new Range(0, mostScore);
     scores = allScores;
     values = new Range[fields.size()];

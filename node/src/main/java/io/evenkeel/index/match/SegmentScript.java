@@ -32,7 +32,7 @@ public final class SegmentScript implements DocValues {
 
   public SegmentScript(Script given, Use use, Segment segment, Scratch scratch) {
     fields = given.fields();
-    script = SearchScript.of(given, use);
+    script = scratch.ready(given, use);
     budget = scratch.budget;
     numbers = new NumberField[fields.size()];
     keywords = new Keywords[fields.size()];

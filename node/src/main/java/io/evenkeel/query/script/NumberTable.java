@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * employer. Unlike the general method, it has a range.
  */
 final class NumberTable extends Code {
+  private static final long BYTES_PER_ENTRY = 64;
+
   private final Map<String, Number> numbers;
   private final Code key;
   private final Code otherwise;
@@ -26,7 +28,7 @@ final class NumberTable extends Code {
   }
 
   /** Null unless the call is of that kind. */
-  static @Nullable Code of(Code map, Code key, Code otherwise) {
+  static @Nullable NumberTable of(Code map, Code key, Code otherwise) {
     if (!(map instanceof Constant constant && constant.value instanceof ObjectNode entries)
         || entries.isEmpty()
         || key instanceof Constant) {
@@ -42,6 +44,10 @@ final class NumberTable extends Code {
       type = type.or(Type.of(n));
     }
     return type.isNumber() ? new NumberTable(type, numbers, key, otherwise) : null;
+  }
+
+  long bytes() {
+    return BYTES_PER_ENTRY * numbers.size();
   }
 
   @Override

@@ -1,9 +1,13 @@
 package io.evenkeel.query.script;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.evenkeel.query.plan.Rescoring.BoostMode;
 import io.evenkeel.query.plan.Script;
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.schema.json.StrictJson;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,15 +32,29 @@ public final class SearchScript {
     }
   }
 
-  private record Known(Script script, Use use, SearchScript ready) {}
+  private static final int BYTES_PER_JSON_VALUE = 100;
+  private static final int BYTES_PER_EXPRESSION = 128;
 
-  /** The last few that servers have run, by their hashes. Threads race for a place harmlessly. */
-  private static final @Nullable Known[] RECENT = new Known[32];
+  /** A run that has handled more characters than this may have left long texts in its variables. */
+  private static final int LITTLE_WORK = 1 << 10;
+
+  private record Key(Script script, Use use) {}
+
+  /** Those that have lately run. */
+  private static final Cache<Key, SearchScript> RECENT =
+      Caffeine.newBuilder()
+          .maximumWeight(HeapShare.SCRIPTS.mostBytes())
+          .<Key, SearchScript>weigher(
+              (key, ready) -> (int) (paramsBytes(key.script) + ready.ownBytes))
+          .softValues()
+          .executor(Runnable::run)
+          .build();
 
   private final List<Script.Field> fields;
   private final Statement body;
   private final int variables;
   private final int size;
+  private final long ownBytes;
   private final Score score = new Score();
   private final BoostMode join;
 
@@ -56,6 +74,7 @@ public final class SearchScript {
     fields = List.copyOf(doc.named);
     variables = translator.variables();
     size = translator.size();
+    ownBytes = 4L * source.length() + (long) BYTES_PER_EXPRESSION * size + translator.foldedBytes();
     boolean readsScoreOnce = source.indexOf("_score") == source.lastIndexOf("_score");
     Code whole = readsScoreOnce && body instanceof Statement.Yield last ? last.value() : null;
     Code product = whole == null ? null : without(Operator.MULTIPLY, whole);
@@ -77,21 +96,35 @@ public final class SearchScript {
   }
 
   public static SearchScript of(Script script, Use use) {
-    int place = (31 * script.hashCode() + use.name().hashCode()) & (RECENT.length - 1);
-    Known known = RECENT[place];
-    if (known == null || known.use != use || !known.script.equals(script)) {
+    var key = new Key(script, use);
+    SearchScript ready = RECENT.getIfPresent(key);
+    if (ready == null) {
       Function<String, Script.@Nullable Field> mapping =
           name ->
               script.fields().stream()
                   .filter(field -> field.name().equals(name))
                   .findFirst()
                   .orElse(null);
-      var ready =
-          new SearchScript(script.source(), StrictJson.stored(script.params()), use, mapping);
-      known = new Known(script, use, ready);
-      RECENT[place] = known;
+      ready = new SearchScript(script.source(), StrictJson.stored(script.params()), use, mapping);
+      RECENT.put(key, ready);
     }
-    return known.ready;
+    return ready;
+  }
+
+  /** About the most memory that a script's parameters take once it is ready. */
+  public static long paramsBytes(Script script) {
+    String params = script.params();
+    long values = 0;
+    for (int i = 0; i < params.length(); i++) {
+      char c = params.charAt(i);
+      values += c == ',' || c == '[' || c == '{' ? 1 : 0;
+    }
+    return BYTES_PER_JSON_VALUE * values + 4L * params.length();
+  }
+
+  /** About the memory that the rest of it takes. */
+  public long ownBytes() {
+    return ownBytes;
   }
 
   /**
@@ -157,15 +190,26 @@ public final class SearchScript {
       if (ofFactor && factor != null) {
         return factor.real(frame);
       }
-      return body.run(frame) ? frame.number : 0;
+      return run() ? frame.number : 0;
     }
 
     public boolean test() {
-      return body.run(frame) && Boolean.TRUE.equals(frame.result);
+      return run() && Boolean.TRUE.equals(frame.result);
     }
 
     public String text() {
-      return Values.string(body.run(frame) ? frame.result : null);
+      Object result = run() ? frame.result : null;
+      frame.result = null;
+      return Values.string(result);
+    }
+
+    /** A sort keeps a run for each segment, so none may keep much. */
+    private boolean run() {
+      boolean returned = body.run(frame);
+      if (frame.work > LITTLE_WORK) {
+        Arrays.fill(frame.objects, null);
+      }
+      return returned;
     }
 
     /** The characters and elements that were handled since the last call. Call it for each run. */

@@ -30,6 +30,7 @@ final class Translator {
   private int depth;
   private int size;
   private int tables;
+  private long tableBytes;
 
   /** A search's script has a {@code doc}. It changes no list or map, since threads share them. */
   Translator(Type returned, @Nullable DocFields doc) {
@@ -58,6 +59,11 @@ final class Translator {
   /** How many expressions it has translated. */
   int size() {
     return size;
+  }
+
+  /** About the memory of the constants that it has made. */
+  long foldedBytes() {
+    return Character.BYTES * Math.min(forConstants.work, SearchScript.MOST_WORK) + tableBytes;
   }
 
   Statement translate(Parser.Parsed script) {
@@ -326,7 +332,10 @@ final class Translator {
 
   /** A table is a copy of its map, which a script could name a thousand times. */
   private @Nullable Code numberTable(Code map, List<Code> arguments) {
-    return ++tables > MOST_TABLES ? null : NumberTable.of(map, arguments.get(0), arguments.get(1));
+    NumberTable table =
+        ++tables > MOST_TABLES ? null : NumberTable.of(map, arguments.get(0), arguments.get(1));
+    tableBytes += table == null ? 0 : table.bytes();
+    return table;
   }
 
   private void requireUpdate(String what) {
