@@ -11,6 +11,7 @@ Kind: other
 
 **Fix.** A refused connection and a stopping router's 503 are counted in a column of their own. The script notes its restarts. It fails on any other failed or incomplete search, and on a router that is away outside a router's restart.
 
-**Test.** `AvailabilityTest`, and the script by hand.
+**Test.** `AvailabilityTest`, and the script by hand. From 0.3.0, on four overloaded cores, 3,654 of 43,677 searches went to a stopped router, and no other failed or was incomplete.
+It exited with 3, since one look at a server's return [showed 1.302x](unlevel-at-a-return.md). Every other promise held.
 
 **Cost.** None.
