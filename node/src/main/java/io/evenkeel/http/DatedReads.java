@@ -148,6 +148,8 @@ final class DatedReads implements RecvByteBufAllocator {
       burstNanos = emptyNanos;
       burstRounds = 0;
       bytesBeforeBurst = bytesRead;
+    } else if (foundEmpty && !inRequest) {
+      burstNanos += polledNanos - watchedNanos; // That part of a handshake was its client's.
     }
     burstRounds++;
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.http;
 
+import java.util.function.Supplier;
 import io.evenkeel.runtime.BootClock;
 import io.evenkeel.runtime.Clock;
 import io.netty.channel.Channel;
@@ -18,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 record LastSegment(long earliestNanos, long latestNanos, long bytesReceived) {
   // Places in Linux's struct tcp_info. Netty's own reading of it ends before the count of bytes.
-  private static final int LAST_DATA_RECV = 52;
-  private static final int BYTES_RECEIVED = 128;
+  private static final int STATE = 0;
+static final int LAST_DATA_RECV = 52;
+static final int BYTES_RECEIVED = 128;
+
+private static final int CLOSE_WAIT = 8;
 
   private static final RawUnixChannelOption TCP_INFO =
       new RawUnixChannelOption(
@@ -31,19 +35,23 @@ record LastSegment(long earliestNanos, long latestNanos, long bytesReceived) {
       return null;
     }
     try {
-      long before = Clock.SYSTEM.nowNanos();
-      ByteBuffer info = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
-      long after = Clock.SYSTEM.nowNanos();
-      long quiet = Duration.ofMillis(Integer.toUnsignedLong(info.getInt(LAST_DATA_RECV))).toNanos();
-      long received = info.getLong(BYTES_RECEIVED);
-      return received == 0
-          ? null
-          : new LastSegment(
-              before - quiet - BootClock.TICK_NANOS,
-              after - quiet + BootClock.TICK_NANOS,
-              received);
-    } catch (ChannelException closedMeanwhile) {
+      return measure(Clock.SYSTEM, () -> channel.config().getOption(TCP_INFO));
+} catch (ChannelException closedMeanwhile) {
       return null;
     }
+  }
+
+  /** The kernel answers between two readings of the clock, so a stall only widens the bounds. */
+  static @Nullable LastSegment measure(Clock clock, Supplier<ByteBuffer> kernel) {
+    long before = clock.nowNanos();
+    ByteBuffer info = kernel.get().order(ByteOrder.nativeOrder());
+    long after = clock.nowNanos();
+    long quiet = Duration.ofMillis(Integer.toUnsignedLong(info.getInt(LAST_DATA_RECV))).toNanos();
+    // A client's close counts as a byte.
+    long received = info.getLong(BYTES_RECEIVED) - (info.get(STATE) == CLOSE_WAIT ? 1 : 0);
+    return received <= 0
+        ? null
+        : new LastSegment(
+            before - quiet - BootClock.TICK_NANOS, after - quiet + BootClock.TICK_NANOS, received);
   }
 }

@@ -59,7 +59,7 @@ public record Asked(
     long atMost = other.latest - earliest;
     return sharesRouter(other)
         ? Math.min(atMost, other.routerNanos - routerEarliest()) <= WINDOW
-        : atMost <= Math.min(WIDEST_WINDOW, WINDOW + leeway + other.leeway);
+        : atMost <= window(other);
   }
 
   /** Whether it may take effect after the other, which has. */
@@ -85,7 +85,7 @@ public record Asked(
         sharesRouter(other) ? routerNanos - other.routerEarliest() : latest - other.earliest;
     return isBounded()
         && other.isBounded()
-        && (atMost < 0 || (atMost <= WINDOW && latest < loggedAt));
+        && (atMost < 0 || (atMost <= window(other) && latest < loggedAt));
   }
 
   /** Whether one router took both, and neither of this one's bounds is before the other's. */
@@ -100,6 +100,10 @@ public record Asked(
     return sharesRouter(other)
         ? other.routerNanos
         : routerEarliest() + other.latest - earliest - leeway;
+  }
+
+  private long window(Asked other) {
+    return sharesRouter(other) ? WINDOW : Math.min(WIDEST_WINDOW, WINDOW + leeway + other.leeway);
   }
 
   private boolean sharesRouter(Asked other) {

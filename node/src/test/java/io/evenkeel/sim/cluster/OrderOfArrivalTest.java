@@ -116,7 +116,7 @@ class OrderOfArrivalTest extends TwoEmployers {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void aCounterDoesNotStarveIt(int countersRouter) {
+  void aCounterStarvesNeitherThatNorANoop(int countersRouter) {
     play(
         () -> {
           var clicks = new ArrayList<Integer>();
@@ -127,6 +127,8 @@ class OrderOfArrivalTest extends TwoEmployers {
           for (int n = 0; n < 6; n++) {
             run.world.runFor(Duration.ofMillis(200));
             ok(ACME, replacement());
+            JsonNode noop = ok(LOCAL, "POST /mixed/_update/a1 {'doc': {'employer': 'acme'}}");
+            assertThat(noop.path("result").asText()).isEqualTo("noop");
           }
 
           assertThat(clicks).filteredOn(status -> status == 200).hasSizeGreaterThan(6);
