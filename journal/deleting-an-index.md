@@ -65,7 +65,7 @@ A router's first deletion was refused in all 4 of 4 further tries on the overloa
 An index that is being restored gets no seal, or the restore's own writes would pass the deletion that is to stop it.
 On thousands of servers the announcement will often take over 10 ms, so the second try will be the usual one there. That was not measured.
 
-The last is the default: a refusal is seen and can be mended by a retry, and a loss is neither. The first remains as `evenkeel.deleteUnderFeeds`, for programs that cannot retry.
+The last is the default: a refusal is seen and can be mended by a retry, and a loss is neither. The first was an option for a while, and [lost writes](bugs/deletion-under-feeds-erases-later-writes.md).
 
 | Not built | Why |
 |---|---|

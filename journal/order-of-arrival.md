@@ -1,64 +1,82 @@
-# A late write is superseded, and nobody guesses whether its client is gone
+# Requests are ordered by proof, and nobody guesses whether a client is gone
 
-**The problem.** Behind a proxy, a router cannot see that a client has given up. `7b49efde` [guessed](held-up-writes.md): a write that a stall had held up gave way after 10 ms, and any other after 0.25 s.
-Each wrong guess was a bug. A write that was only slow undid a later edit, or outlived a delete by query. After a real stall, waiting clients got 429s.
-Two tests played the same race, and one wanted the later write kept while the other wanted no refusal.
+**The problem.** Behind a proxy, a router cannot see that a client has given up. So a slow write may be one that must not undo its client's next, or one whose client still waits. The two runs look the same.
+
+`7b49efde` [guessed](held-up-writes.md) which it was. `be0724e9` ordered requests by when they came, and superseded the late ones, by Thomas's write rule. But it *estimated* when a request came, and trusted that both to apply a write and to drop one.
+Testers found the estimate too late for [large writes, pipelines and handshakes](bugs/pipelined-request-redates-a-write.md) and at [paused leaders](bugs/paused-leader-drops-a-later-delete.md), and too early for [slow bodies](bugs/slow-body-is-superseded.md).
+Each error lost a write that got a 200. Other losses were holes in [the tables of which update may replace which](bugs/late-upsert-loses-its-listing.md), or [outcomes that no leader judged](bugs/earlier-write-follows-a-404.md).
 
 | Option | Verdict |
 |---|---|
-| A better guess | Four rounds had added a rule each: stops, silent leaders, slow reads and waits for the coordinators. The two runs look the same, so no rule is right. |
-| Refuse every late write after 10 ms | Loses nothing. But of eight clients' updates to one field, 40% are late. |
+| A better estimate | Each round of tests had added a rule to it. An error is still a loss. |
 | Apply every late write, as OpenSearch does | Brings deleted listings back. |
-| Thomas's write rule: acknowledge a late write without storing it, if later ones replace it | Chosen. It keeps the later write and refuses nobody. |
+| A window of 1 s, and no superseding | Much less code, and a weaker promise. |
+| Refuse every late write | Loses nothing. But 15% of eight clients' indexes of one id are late. |
+| **Two bounds for each request. Apply or supersede what they prove, and refuse the rest** | Chosen. An error is a 429. |
 
-We had turned the last down twice, since such a write has no version of its own. It takes the stored one, and a `_seq_no` that no condition can use.
+A superseded write has no version of its own. It takes the stored one, and a `_seq_no` that no condition can use.
 Spring Data with both of its clients, Hibernate Search and the JavaScript client were run through a proxy that got their plain writes superseded, and answered as before.
 
-## What makes it safe
+## What the first design lacked
 
-Dropping an acknowledged write is a loss, unless it can be put just before the write that replaces it. So:
+| First design | What went wrong | Now |
+|---|---|---|
+| Supersede only if the order is proven | To apply, the other must be at most 10 ms later. Two bounds of 8 ms each leave a gap between those, by arithmetic. | A plain write may also go before one within the window, if it came before that was logged. |
+| Drift and slow links widen the window only for applying | On full cores, 5 of 5,300 racing indexes got a 429, after waits of 50 ms to 1.4 s. | They widen it for both. |
+| No fields at all | An update beside a counter loses its first race, so its retry is always late. | An update names its top-level fields, and passes those that it commutes with. It is never dropped. |
+| A request that starts again keeps its date, and nothing else | [A counter starves it.](bugs/counter-starves-scoped-writes.md) | It keeps its place. |
+| Every write waits behind such a place | Of indexes and updates that raced, 27% got a 429. | Plain writes do not wait. |
+| Ask again for a vague date only before a refusal | A write that is logged with a vague date can supersede nothing. | An attempt that is vague by over 10 ms is dated again first. |
+| Sort the waiting edits of an id by the middle of their bounds | 1,868 of 3,000 edits through 200 routers got versions of their own. | By their latest times, 2,200 do. |
 
-- Both writes are plain. A condition on either would have had another outcome.
-- The late one surely came before the other was committed, with the clocks 2% apart. The time of logging was tried first, and refused writes whenever a follower had stalled.
-- The evidence is in memory, and dated on one server's clock. Stored stamps would do for the order, but the group's clock loses time in a restart, and a truly later write then looks earlier.
-- A router says how much later than its date a request may have come. A date that was too early used to cost a 429, and would now lose a write. That can happen to a pipelined request, or if the router stalls while it reads.
-- The reply waits for an entry of its own, which follows the other's.
-
-Which of the two is the later is decided by the likeliest dates. With upper bounds, an attempt that lay at a paused leader looked up to 2% of its router's idle time too late, and would have superseded its client's next write.
-A stored date also no longer allows for drift, since the write that is judged allows for it over the same time. Counting it twice refused the later of two writes that had both waited 8 s.
+The code did not shrink: the node has about 250 lines more. Polling, the stamps of 404s and the places of retries outweigh the superseding of updates and the second read.
 
 ## Measurements
 
-Three servers and two routers shared four cores. Eight clients raced for 6 s, once for each cell. Updates had 50 retries. Bulks had 500 of 1,000 ids. The cells are writes with a 429.
+Three servers, three routers and three coordinators shared four cores with the clients, once for each cell. Other work shared the machine, so the totals say nothing of speed.
+Eight clients raced for 6 s. Updates had 50 retries. Bulks had 500 of 1,000 ids. The cells are writes with a 429.
 
-| Race | `7b49efde` | First step | Now | Superseded now |
-|---|---|---|---|---|
-| Indexes of one id | 0 of 1,738 | 0 of 1,434 | 0 of 1,603 | 1% |
-| Indexes and deletes | 3 of 2,545 | 0 of 2,229 | 0 of 2,556 | 0.1% |
-| Indexes and updates | 0 of 2,826 | 0 of 2,011 | 0 of 1,876 | 0.5% |
-| Updates, each of its own field | 0 of 638 | 0 of 439 | 0 of 466 | 0 |
-| Updates of one field | 0 of 755 | 0 of 861 | 0 of 922 | 40% |
-| The same, with two values | 2 of 423 | 53 of 494 | 0 of 1,731 | 16% |
-| Updates of an own field and a shared one | 0 of 784 | 337 of 834 | 0 of 600 | 0 |
-| Bulks of indexes | 344 of 85,000 | 0 of 68,500 | 0 of 77,000 | 13% |
-| Bulks of updates of an own field and a shared one | 0 of 47,500 | 9,603 of 37,500 | 0 of 31,500 | 0 |
+| Race | `be0724e9` | Now |
+|---|---|---|
+| Indexes of one id | 0 of 1,534 | 0 of 1,288 |
+| Indexes and deletes | 0 of 1,547 | 0 of 1,400 |
+| A counter | 0 of 1,009 | 0 of 877 |
+| Updates, each of its own field | 0 of 332 | 0 of 311 |
+| An update beside a counter | 0 of 947 | 0 of 644 |
+| **Updates of one field** | 0 of 569 | **248 of 504** |
+| Indexes and updates of one field | 0 of 915 | 5 of 755, all updates |
+| Bulks of indexes | 0 of 34,000 | 82 of 30,500 |
+| One client that waits, through three routers | 0 of 400 | 0 of 400 |
 
-Other work shared the machine, so the totals say nothing of speed.
+Then 36 clients indexed, deleted and read two ids, and a tenth of their requests were given up. The cells are 429s among all requests.
 
-The first step judged an update as a whole. That refused ordinary races, which two further steps ended:
+| Load | `be0724e9` | Now |
+|---|---|---|
+| Up to 15 KB, for 20 s | 0 of 5,002 | 0 of 4,307 |
+| Up to 150 KB over TLS, for 20 s | 12 of 3,587 | 13 of 2,810 |
+| A router or a server paused every second or so, for 0.05 to 1.1 s, for 30 s | 0 of 5,677 | 1 of 3,757 |
 
-- **The rest of an update.** Updates that share only a timestamp are neither apart nor replaced. The leader now names the fields that later updates have set, and the router makes the update again without them. The listing ends as if they had come in order.
-- **A confirmed noop.** A noop used to settle its id and read again, so it could still fail after the leader had seen it, and could not supersede. It is now a write that stores only stamps. One that loses more races than it has retries goes the old way, since a noop never gets a 409.
+Four random writes were sent to each of 9,600 ids, some through paused routers. Every listing equalled a replay of its accepted writes in the order of sending.
 
-Four indexes a second went to one id through two routers, evenly or at random, while a router or one of the three servers was paused for 0.4, 1.2 or 3 s.
-With the first step, 2 of 48 pauses had 429s. One was a stalled follower's, which the time of the commit has ended. The other was not traced.
-Now none of 54 did, though one write that had begun before its router's pause of 3 s got a 503. In the simulator, 2 of 500 pauses of a server still had 429s.
-In both, the leader woke, logged one router's write, and was replaced before the other router's earlier writes came.
+An idle router polls with two threads. Each took 2.2% of a core on a virtual machine where a wake-up costs 90 µs.
+
+## A narrower window
+
+Inside the window, [a given-up write still undoes the next](bugs/given-up-write-within-the-window.md). So the doubtful were refused instead, under the load of 36 clients.
+
+| Window | Losses at gaps of 3 ms, and of 0.1 s by a slow link or drift | 429s with no fault | A client that waits for each reply, through two routers and a simulated failover |
+|---|---|---|---|
+| **10 ms, and up to 0.25 s between routers** | All three | 0 of 4,307 | Is never refused |
+| 10 ms, never widened | Not run. In the simulator, that by drift ends. | 23 of 4,901 | Is refused |
+| 2 ms, never widened | None | 504 of 5,738 | Not run |
+
+Both refuse ordinary use, so the window stays. A limit of 50 ms passed that failover of under 3 s, but a wait of 2.5 s uses it up, and a patient failover takes 10 s.
+Finer dates from the kernel were not built. They would remove its tick of 4 ms from each bound, but neither the link nor the drift, and a leader on busy cores has several milliseconds of doubt from those alone.
 
 ## What is left
 
+- Updates that race for one field get 429s, which `retry_on_conflict` does not prevent. Each router keeps its own in order, but a leader sees only the first of each router's.
 - A late index gets a 429 after a later update, since the leader does not have that update's values to put on top.
-- After a restart of all members, a late write is refused until a later plain one has come. After a mere change of leader it [no longer is](bugs/new-leader-refuses-late-writes.md).
-- If the only later write came within 10 ms and 2% of the wait, and was committed at once, the late one gets a 429. Applying it or dropping it would each be wrong under some drift.
-- Neither [a given-up reindex](bugs/given-up-reindex-overwrites-later-writes.md) nor [an index's deletion](bugs/waiting-deletion-takes-later-writes.md) takes later writes any more.
-- Until the feature level is 17, nothing is superseded, updates name no fields, and new routers tell old leaders that every write is held up. Racing writes then get more 429s, and undo nothing.
+- [A large request at a stalled router](bugs/own-last-write-refuses-a-large-one.md) has wide bounds.
+- After a restart of all members, a late write is refused until a later plain one has come. After a mere change of leader it [is not](bugs/new-leader-refuses-late-writes.md).
+- Until the feature level is 18, a leader supersedes nothing, since an old router's dates are estimates. Old routers' requests keep their old errors meanwhile.

@@ -18,7 +18,7 @@ When it comes to lead, that time bounds both how early the later request came an
 | By when a heartbeat was taken from its queue | Safe, but up to 125 ms too early, so most late writes were still refused. |
 | **By when the heartbeat arrived** | About 5 ms too early at most, on a quick link. |
 
-**What is left.** The late write must have come 15 ms, and 2% of its wait, before the later one was logged. After a silent failover that is about 70 ms. A restart of all members forgets every trace.
+**What is left.** A late write must have come before the later one, or within the window, by [bounds](../order-of-arrival.md) that widen by 2% of its wait. A restart of all members forgets every trace.
 A late index after an update is refused by any leader, which [lacks the update's values](../order-of-arrival.md#what-is-left).
 In one run, the newest write of an id got a 429 when it met a handover of the lead. That has no test, and its cause has not been traced.
 

@@ -1,6 +1,5 @@
 package io.evenkeel.http;
 
-import java.util.function.Supplier;
 import io.evenkeel.runtime.BootClock;
 import io.evenkeel.runtime.Clock;
 import io.netty.channel.Channel;
@@ -10,6 +9,7 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 record LastSegment(long earliestNanos, long latestNanos, long bytesReceived) {
   // Places in Linux's struct tcp_info. Netty's own reading of it ends before the count of bytes.
   private static final int STATE = 0;
-static final int LAST_DATA_RECV = 52;
-static final int BYTES_RECEIVED = 128;
+  static final int LAST_DATA_RECV = 52;
+  static final int BYTES_RECEIVED = 128;
 
-private static final int CLOSE_WAIT = 8;
+  private static final int CLOSE_WAIT = 8;
 
   private static final RawUnixChannelOption TCP_INFO =
       new RawUnixChannelOption(
@@ -36,7 +36,7 @@ private static final int CLOSE_WAIT = 8;
     }
     try {
       return measure(Clock.SYSTEM, () -> channel.config().getOption(TCP_INFO));
-} catch (ChannelException closedMeanwhile) {
+    } catch (ChannelException closedMeanwhile) {
       return null;
     }
   }

@@ -14,6 +14,11 @@ public record Arrived(long earliestNanos, long latestNanos, long connection) {
     return new Arrived(nanos, nanos, 0);
   }
 
+  /** That of a task, which runs on beside its connection's later requests. */
+  public Arrived apart() {
+    return new Arrived(earliestNanos, latestNanos, 0);
+  }
+
   public long widthNanos() {
     return latestNanos - earliestNanos;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,22 @@ class DatedReadsTest extends EchoingServer {
     endAfterAWait(stall);
 
     assertThat(bounds(client).earliestNanos()).isLessThan(sent);
+  }
+
+  /** So a write that its client finished during the stall, through another router, refuses it. */
+  @Test
+  @KnownBug(value = "own-last-write-refuses-a-large-one", failsAt = "its earliest time")
+  void butOneThatCameWholeIsNotDatedByTheStartOfTheStall() throws Exception {
+    client.post("/_echo", "{}").reply();
+    var stall = stall();
+    Thread.sleep(WAIT);
+    long before = now();
+    client.post("/_bounds", "x".repeat(40_000));
+    endAfterAWait(stall);
+
+    assertThat(bounds(client).earliestNanos())
+        .as("its earliest time")
+        .isGreaterThan(before - TICKS_NANOS);
   }
 
   @Test

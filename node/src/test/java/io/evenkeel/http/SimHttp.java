@@ -39,6 +39,7 @@ public final class SimHttp {
   private final SimThreads threads;
   private final RouteTable routes;
   private long connections;
+  private long connection;
   private final MemoryBudget memory;
   private final IoStallWatch stalls;
 
@@ -74,8 +75,14 @@ public final class SimHttp {
   }
 
   private void send(Call call, long headNanos, BooleanSupplier closed, Consumer<Answer> then) {
-    var arrived = new Arrived(headNanos, threads.nowNanos(), ++connections);
+    var arrived =
+        new Arrived(headNanos, threads.nowNanos(), connection == 0 ? ++connections : connection);
     threads.execute(() -> read(call, arrived, permit(closed), then));
+  }
+
+  /** Has all further requests come on one connection, which must take them one at a time. */
+  public void keepAlive() {
+    connection = ++connections;
   }
 
   private Permit permit(BooleanSupplier closed) {

@@ -11,6 +11,7 @@ import io.evenkeel.sim.SimWorld;
 import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,23 @@ class BoundsOfArrivalTest {
 
     assertThat(write(rig.router, rig.op("new", "given up"), put)).isEqualTo(WriteErrors.LATE);
     written(write(rig.router, rig.op("new", "sent again"), now(rig.router)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 200", "true, 429"})
+  void aBulksOwn404sAreNotInItsWayOnceTheyAreForgotten(boolean anotherHadOne, int status) {
+    long begun = rig.nowNanos(rig.router);
+    rig.run(0.2);
+    if (anotherHadOne) {
+      rig.findUnchanged(rig.otherRouter, List.of("new"));
+    }
+    rig.run(0.2);
+    Arrival bulk = between(begun, rig.nowNanos(rig.router), 1);
+    rig.await(
+        rig.router.write(
+            IntStream.range(0, 4_200).mapToObj(n -> rig.noop("gone" + n, bulk)).toList()));
+
+    assertThat(status(write(rig.router, rig.op("new", "listing"), bulk))).isEqualTo(status);
   }
 
   @ParameterizedTest

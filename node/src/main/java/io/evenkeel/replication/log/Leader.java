@@ -324,7 +324,7 @@ public final class Leader implements Leading {
 
   /** That of an id, given what is stored under it. */
   Footprint footprintOf(ListingId id, @Nullable Listing stored) {
-    return footprints.of(id, stored == null ? missed.stampsOf(id) : stored.stamps());
+    return stored == null ? missed.footprintOf(id) : footprints.of(id, stored.stamps());
   }
 
   /** The group's clock. */

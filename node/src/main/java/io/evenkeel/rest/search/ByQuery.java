@@ -129,7 +129,7 @@ public final class ByQuery implements TaskWork {
     tally = new ByQueryTally(request, http.audit());
     waitedFor = http.params().flag("wait_for_completion", true);
     client = waitedFor ? http.permit() : Permit.ALWAYS;
-    arrival = WriteOp.Arrival.of(http.arrived(), false);
+    arrival = WriteOp.Arrival.of(http.arrived().apart(), false);
     long nowMillis = searcher.clock().millis();
     indexes.catchUp();
     if (request.changesMatches()) {

@@ -67,6 +67,19 @@ class LateTasksTest {
   }
 
   @Test
+  void aReindexPassesOverWhatItsOwnConnectionReplacesLater() {
+    play(
+        () -> {
+          run.cluster.routers.getFirst().http.keepAlive();
+          String task = start(COPY.formatted(slowly(), ""));
+          ok(0, "PUT /to/_doc/3 {'kind': 'later'}");
+
+          assertThat(end(task).get("noops").asInt()).isEqualTo(1);
+          assertThat(kinds("to")).isEqualTo("k0 k1 k2 later k4");
+        });
+  }
+
+  @Test
   void oneThatOnlyCreatesBringsBackNoLaterDelete() {
     play(
         () -> {
