@@ -30,6 +30,7 @@ import io.evenkeel.store.PinnedReader;
 import io.evenkeel.store.RecordStore;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -143,11 +144,15 @@ final class ViewKeeper {
     }
   }
 
-  /** Views that have only their grace left make way for a new one. */
+  /** Views that have only their grace left make way for a new one, those of its own user first. */
   private void makeRoomFor(long view) {
     int excess = lifetimes.count() + 1 - MOST_VIEWS;
     if (excess > 0 && !lifetimes.has(view)) {
-      unpin(lifetimes.spent().stream().limit(excess).toList());
+      unpin(
+          lifetimes.spent().stream()
+              .sorted(Comparator.comparing(each -> ViewIds.ownerOf(each) != ViewIds.ownerOf(view)))
+              .limit(excess)
+              .toList());
     }
   }
 

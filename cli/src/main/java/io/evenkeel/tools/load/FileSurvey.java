@@ -135,6 +135,11 @@ final class FileSurvey implements Consumer<FileRow> {
     return Objects.equals(likeliest, ownIds().guessedField()) ? null : likeliest;
   }
 
+  /** The field that is picked in place of a {@link #passedOverId}. */
+  String ownIdField() {
+    return Objects.requireNonNull(ownIds().guessedField());
+  }
+
   private Ids ownIds() {
     Ids own =
         Ids.guessed(fields().keySet().stream().filter(name -> !extensions.contains(name)).toList());

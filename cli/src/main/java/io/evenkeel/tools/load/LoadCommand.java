@@ -396,7 +396,7 @@ public final class LoadCommand implements Callable<Integer> {
   /** A feed keeps the ids that it has in the index, but no listing is replaced on their word. */
   private @Nullable String earlierIdField(TargetIndex target, FileSurvey survey) {
     String field = idField == null && !contentIds ? survey.passedOverId() : null;
-    if (field == null || !target.hasIdsFrom(field)) {
+    if (field == null || !target.hasIdsFrom(field, survey.ownIdField())) {
       return null;
     }
     if (sameFeed) {

@@ -119,19 +119,25 @@ record TargetIndex(ClusterClient client, String name) {
     }
   }
 
-  /** Whether some of the first listings that have the field got their ids from it. */
-  boolean hasIdsFrom(String field) {
+  /**
+   * Whether some of the first listings that have the field got their ids from it, and not from the
+   * other.
+   */
+  boolean hasIdsFrom(String field, String other) {
     Map<String, ?> exists = Map.of("exists", Map.of("field", field));
     Map<String, ?> any =
         Map.of("bool", Map.of("should", List.of(exists, Map.of("match_all", Map.of()))));
-    Map<String, ?> search = Map.of("size", IDS_PER_SAMPLE, "_source", List.of(field), "query", any);
+    Map<String, ?> search =
+        Map.of("size", IDS_PER_SAMPLE, "_source", List.of(field, other), "query", any);
     Request request = Request.post(path() + "/_search?allow_partial_search_results=false", search);
     return JsonRows.parse(new Retry().send(client, request).orThrow().body())
         .at("/hits/hits")
         .valueStream()
-        .anyMatch(
-            hit ->
-                hit.path("_id").equals(TextNode.valueOf(hit.path("_source").path(field).asText())));
+        .anyMatch(hit -> hasIdIn(hit, field) && !hasIdIn(hit, other));
+  }
+
+  private static boolean hasIdIn(JsonNode hit, String field) {
+    return hit.path("_id").equals(TextNode.valueOf(hit.path("_source").path(field).asText()));
   }
 
   /** The first id of a listing that passes the test. It may read the whole index. */

@@ -508,6 +508,15 @@ class FeedsIT {
     assertThat(source("900")).contains("a1");
   }
 
+  @Test
+  void aGuidThatHappensToBeItsEmployersIdChangesNothing() throws Exception {
+    load(rss("1", "1", "2", "7", "3", "8"));
+
+    load(rss("1", "1", "2", "7", "3", "8", "4", "9"));
+
+    assertThat(ids()).containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
   /** Takes each item's guid, and then its employer's id. */
   private static String rss(String... ids) {
     String item = "<item><guid>%s</guid><title>Cook</title><company:id>%s</company:id></item>";

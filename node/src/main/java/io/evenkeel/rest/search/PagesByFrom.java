@@ -11,7 +11,8 @@ import java.util.function.Supplier;
  * page.
  *
  * <p>The first page is filled up, since a cursor may follow it. It then has listings of the second,
- * which the keepers note, so that the second is refused and repeats none. Every method blocks.
+ * so only one of the two may be given. The keepers note which came first, and the other is refused.
+ * Every method blocks.
  *
  * @param key names the point in time and the search
  * @param byPosition runs the search with gaps
@@ -20,6 +21,9 @@ import java.util.function.Supplier;
 record PagesByFrom(
     KeptNotes notes, String key, Supplier<SearchResult> byPosition, Supplier<SearchResult> filled) {
   private static final byte[] FILLED = {1};
+  private static final byte[] LATER = {2};
+  private static final String LEFT =
+      "a listing of this point in time was deleted or stopped matching before its page was read";
 
   SearchResult page() {
     SearchResult page = byPosition.get();
@@ -28,15 +32,21 @@ record PagesByFrom(
     long positions = page.merged().total() - from;
     boolean whole = page.page().size() >= Math.min(size, positions);
     if (from == 0 && !whole) {
-      notes.remember(key, FILLED).join();
+      requireOnly(FILLED);
       return filled.get();
-    } else if (from > 0
-        && positions > 0
-        && ((!whole && positions > size) || notes.find(key).join().isPresent())) {
-      throw refusal(
-          "a listing of this point in time was deleted or stopped matching before its page was read");
+    } else if (from > 0 && positions > 0) {
+      if (!whole && positions > size) {
+        throw refusal(LEFT);
+      }
+      requireOnly(LATER);
     }
     return page;
+  }
+
+  private void requireOnly(byte[] kind) {
+    if (notes.remember(key, kind).join() == KeptNotes.Outcome.KEY_TAKEN) {
+      throw refusal(LEFT);
+    }
   }
 
   static ApiException refusal(String cause) {

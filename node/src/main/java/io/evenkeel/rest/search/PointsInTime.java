@@ -167,7 +167,7 @@ public record PointsInTime(Searcher searcher) {
         byFrom
             ? new PagesByFrom(
                     scrolls().ids().notes(),
-                    "filled %x %x".formatted(view.id(), matches.meaningIn(index)),
+                    "from %x %x".formatted(view.id(), matches.meaningIn(index)),
                     () -> page(matches, weights, view, true, request.permit()),
                     filled)
                 .page()

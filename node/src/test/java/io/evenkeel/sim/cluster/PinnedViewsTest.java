@@ -400,6 +400,23 @@ class PinnedViewsTest {
         });
   }
 
+  @Test
+  void anotherUsersFinishedScrollsDoNotCutAScrollsGraceShort() {
+    play(
+        () -> {
+          JsonNode first = run.ok(reader("owner"), "GET /ads/_search?scroll=1s&sort=pay");
+          edit();
+          for (int hundreds = 0; hundreds < 31; hundreds++) {
+            IntStream.range(0, 100)
+                .mapToObj(_ -> run.send(0, reader("other"), "GET /ads/_search?scroll=1m&q=_id:0"))
+                .toList()
+                .forEach(reply -> assertThat(reply.get().status()).isEqualTo(200));
+          }
+
+          assertThat(next(first).status()).isEqualTo(200);
+        });
+  }
+
   private static Caller reader(String name) {
     return new Caller(name, Role.READ, null);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -104,6 +105,41 @@ class PointsInTimeTest {
             assertThat(search(pit, search + 20).toString()).contains("status=409", "search_after");
           }
           assertThat(ids(page(pit, search + LISTINGS))).as("past the end").isEmpty();
+        });
+  }
+
+  @Test
+  void norIsTheFirstFilledFromAPageThatHasBeenRead() {
+    play(
+        () -> {
+          String pit = open();
+          String search = "'sort': ['_id'], 'size': 20, 'from': ";
+          ok("DELETE /jobs/_doc/0");
+          assertThat(ids(page(pit, search + 20))).hasSize(20);
+
+          assertThat(search(pit, search + 0).toString()).contains("status=409", "search_after");
+        });
+  }
+
+  @Test
+  @KnownBug(value = "filled-first-page-repeats-after-restarts", failsAt = "the second page")
+  void norOnceEveryNodeHasRestarted() {
+    play(
+        () -> {
+          String pit = open();
+          String search = "'sort': ['_id'], 'size': 20, 'from': ";
+          ok("DELETE /jobs/_doc/0");
+          List<String> first = ids(page(pit, search + 0));
+          run.cluster.routers.forEach(RouterProcess::kill);
+          run.cluster.servers.forEach(ServerProcess::kill);
+          run.cluster.servers.forEach(ServerProcess::start);
+          run.cluster.routers.forEach(RouterProcess::startIfDown);
+          run.pass(20);
+
+          Answer second = search(pit, search + 20);
+
+          assertThat(second.status()).isIn(200, 409);
+          assertThat(ids(second.json())).as("the second page").doesNotContainAnyElementsOf(first);
         });
   }
 

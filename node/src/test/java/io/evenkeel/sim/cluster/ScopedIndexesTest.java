@@ -70,7 +70,7 @@ class ScopedIndexesTest extends TwoEmployers {
           assertThat(String.join(" ", open))
               .isEqualTo(
                   "alias_exists analyze bulk cancel_task clear_scroll count create create_pit delete"
-                      + " delete_by_query delete_pit exists explain export field_caps get get_alias get_index get_mapping"
+                      + " delete_all_pits delete_by_query delete_pit exists explain export field_caps get get_alias get_index get_mapping"
                       + " get_settings get_source get_task index index_exists info list_tasks mget"
                       + " msearch refresh reindex resolve_index scroll search update update_by_query");
         });

@@ -2,6 +2,7 @@ package io.evenkeel.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import java.time.Duration;
 import java.util.stream.Stream;
@@ -43,9 +44,19 @@ class WalledOffServerTest {
     assertThat(run.cluster.map().groups())
         .allMatch(group -> !group.members().contains(id) && group.inSync().size() == 3);
 
+    // Its retirement has ended. A real server starts a new run by itself once it hears of that.
+    ServerInfo lost = run.cluster.map().server(id);
+    ServerProcess process = run.servers(each -> each.address.equals(lost.address())).getFirst();
+    long healedNanos = run.world.nowNanos();
     run.world.heal();
-    run.runMillis(15_000);
-    assertThat(run.cluster.map().server(id).live()).isTrue();
+    run.cluster.await(
+        () -> process.maps.current().server(id).state() == ServerInfo.State.GONE,
+        Duration.ofSeconds(15),
+        () -> "it has not heard that it is lost");
+    process.kill();
+    process.start();
+    run.runMillis(15_000 - (run.world.nowNanos() - healedNanos) / 1_000_000);
+    assertThat(run.cluster.map().serverNamed(lost.name()).live()).isTrue();
   }
 
   @ParameterizedTest

@@ -1,0 +1,14 @@
+# Pages by `from` in a point in time can repeat listings
+
+Status: partly fixed
+Kind: wrong answer
+
+**Found by** a tester, who read [the filling of first pages](spring-cursor-gets-an-empty-page.md). That was never released.
+
+**How it showed.** Three listings of the first page were deleted. A client that read the second page before the first got three listings on both.
+
+**Cause.** The first page is filled up from the second, and only that order was noted.
+
+**Fix.** The keepers note which of the two came first, and the other gets a 409. `PointsInTimeTest.norIsTheFirstFilledFromAPageThatHasBeenRead`.
+
+**Open.** The note is only in memory. If every keeper and the router restart between the two pages, the second repeats listings, though it skips none. The note belongs with the view, which is stored. `PointsInTimeTest.norOnceEveryNodeHasRestarted`.
