@@ -124,7 +124,7 @@ record BranchWitnesses(
     return OptionalLong.of(newest(heard, map));
   }
 
-  boolean coordinatorsKnow(Branch branch, long fileMillis) {
+  private boolean coordinatorsKnow(Branch branch, long fileMillis) {
     Optional<Outcome.Rejected> refusal;
     try {
       refusal =
@@ -195,15 +195,17 @@ record BranchWitnesses(
   }
 
   /**
-   * Whether the label's files from that time on are another running cluster's: no server has noted
-   * one, though two {@linkplain io.evenkeel.store.FileNotes#ranBetween ran in that period}. Old
-   * disks were not running while the history that they lack was made.
+   * Whether the label's files from that time on are another running cluster's: nobody has noted
+   * one, though two servers {@linkplain io.evenkeel.store.FileNotes#ranBetween ran in that period}.
+   * Old disks were not running while the history that they lack was made.
    */
   boolean ranBeside(Branch label, long fileMillis, long fromMillis, long untilMillis) {
     Collection<Past> heard = recall(label, fromMillis, untilMillis, fileMillis);
     return heard.stream().allMatch(each -> each.notedMillis() < fileMillis)
         && heard.stream().filter(Past::ran).count()
-            >= Math.clamp(map().servers().size(), 1, SERVERS_AWAITED);
+            >= Math.clamp(map().servers().size(), 1, SERVERS_AWAITED)
+        // The two servers that had to note it may be gone or silent.
+        && !coordinatorsKnow(label, fileMillis);
   }
 
   /** Whether servers have noted the label, and nobody its file of that time. */

@@ -243,8 +243,6 @@ public final class Branching {
         .of(snapshot.id())
         .filter(label -> label.cluster() == Branch.clusterOf(parts.coordination().map()))
         .filter(label -> witnesses.ranBeside(label, endMillis, laterMillis, endMillis))
-        // The two servers that had to note it may be gone or silent.
-        .filter(label -> !witnesses.coordinatorsKnow(label, endMillis))
         .isPresent()) {
       throw new ApiException(
           409,
