@@ -17,6 +17,8 @@ Kind: crash or hang
 
 **Fix.** `Retirement`. After a restart it first needs the word of every other server, since those would know of a return. A running server that finds itself lost, and was not drained, used to stay idle. It now joins again as a new one, or a pause of two minutes would have needed an operator. `status` leaves retired servers out of its count.
 
+At first the 30 s were all. `MapSpreadTest` then failed, since a server that had no groups was given up after 40 s of silence. It now gets the grace period too.
+
 **Cost.** Green comes 30 s later. A server that returns after that compares its old store with the cluster before it joins, and gets a new number.
 
-**Test.** `RetirementTest`, and `OperatorSignalsIT.aFrozenServerIsReplacedAndRetiredAndDeclaredLostAndThenJoinsAgainByItself`. That and a test in `HealthTest` replace two which asserted that a retired server is green and never lost.
+**Test.** `RetirementTest`, and `OperatorSignalsIT.aFrozenServerIsReplacedAndRetiredAndDeclaredLostAndThenJoinsAgainByItself`. That and a test in `HealthTest` replace two which asserted that a retired server is green and never lost. `WalledOffServerTest` now has its server come back as a new one, within the same 15 s.

@@ -131,7 +131,7 @@ public record Health(
     if (!retired.isEmpty()) {
       return with(
           Status.YELLOW,
-          "Retired: %s. Each is declared lost once every group has been whole for %d s. Until then the feature level cannot rise, and coordinators that restart can change no index."
+          "Retired: %s. Each is declared lost when every group has been whole for %d s or a little more. Until then the feature level cannot rise, and coordinators that restart can change no index."
               .formatted(names(map, retired), Retirement.LENGTH.toSeconds()));
     }
     return status == Status.GREEN && !missed(map).isEmpty()

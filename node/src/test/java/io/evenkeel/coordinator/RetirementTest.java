@@ -16,6 +16,9 @@ import org.junit.jupiter.api.Test;
 class RetirementTest extends RestorableCluster {
   private static final int DEAD = 3;
 
+  /** The longest wait, which includes the rig's grace period. */
+  private static final Duration WAIT = Duration.ofSeconds(10).plus(Retirement.LENGTH);
+
   @BeforeEach
   void retireAServer() {
     Rig.Follower fourth = rig.server(DEAD);
@@ -29,14 +32,14 @@ class RetirementTest extends RestorableCluster {
     rig.world.runFor(Retirement.LENGTH.minusSeconds(2));
     assertThat(state()).isEqualTo(ServerInfo.State.DOWN);
 
-    rig.world.runFor(Duration.ofSeconds(4));
+    rig.world.runFor(WAIT.minus(Retirement.LENGTH).plusSeconds(4));
     assertThat(state()).isEqualTo(ServerInfo.State.GONE);
   }
 
   @Test
   void coordinatorsThatRestartBeforeThatDoNotWaitForItForEver() {
     restartCoordinators();
-    rig.world.runFor(Retirement.LENGTH.plus(LONG));
+    rig.world.runFor(WAIT.plus(LONG));
 
     create("next");
   }
@@ -45,7 +48,7 @@ class RetirementTest extends RestorableCluster {
   void theyKeepItWhileAnotherServerMayKnowOfItsReturn() {
     rig.world.isolate(servers.getLast().node().self());
     restartCoordinators();
-    rig.world.runFor(Retirement.LENGTH.plus(LONG));
+    rig.world.runFor(WAIT.plus(LONG));
 
     assertThat(state()).isEqualTo(ServerInfo.State.DOWN);
   }
@@ -61,7 +64,7 @@ class RetirementTest extends RestorableCluster {
             group.leader(),
             group.inSync().stream().filter(each -> each.server() == group.leader()).toList(),
             false));
-    rig.world.runFor(Retirement.LENGTH.plus(LONG));
+    rig.world.runFor(WAIT.plus(LONG));
 
     assertThat(state()).isEqualTo(ServerInfo.State.DOWN);
   }

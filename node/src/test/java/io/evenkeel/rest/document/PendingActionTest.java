@@ -3,6 +3,7 @@ package io.evenkeel.rest.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.ReadResult;
@@ -10,6 +11,8 @@ import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.testing.SmallHeap;
@@ -22,6 +25,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PendingActionTest {
+  private static final OpenIndex JOBS = jobs();
+
+  private static OpenIndex jobs() {
+    var cluster = new PlayedCluster(_ -> WriteErrors.LATE, _ -> ReadResult.ABSENT);
+    cluster.createIndex("jobs", "{}");
+    IndexInfo info = cluster.map().indexes().getFirst();
+    return new OpenIndex(info, Schema.parse(info.definition()));
+  }
+
   @Test
   void anUpdateThatHasReadItsListingDoesNotBringADeletedIndexBack() {
     assertThat(afterReading("{\"doc\": {\"pay\": 2}}").createsIndex()).isFalse();
@@ -88,6 +100,7 @@ class PendingActionTest {
     var job =
         new PendingAction(
             new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 0), null);
+    job.aimAt(JOBS);
     job.baseOn(found("{\"pay\": 1}"));
     assertThat(job.isOpen()).isTrue();
     return job;
