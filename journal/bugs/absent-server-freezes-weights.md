@@ -6,6 +6,7 @@ Kind: wrong answer
 **Found by** a tester.
 
 **How it shows.** One of three servers was killed, and a feed replaced half of 900 listings. A word that was new since then weighed as if one listing had it: 2.91 for 0.32. Complete answers came in the opposite order, with no limit in time.
+A server whose search index is closed has the same effect.
 
 **Suspected cause.** Nobody counts an absent owner's listings, so `Publisher.isWhole` is false. `RecountSchedule.isDue` then recounts only for growth.
 

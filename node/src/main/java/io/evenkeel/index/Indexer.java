@@ -380,7 +380,6 @@ final class Indexer implements AutoCloseable {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.
   private void failed(Throwable cause) {
-    broken = true;
     boolean forMemory =
         cause instanceof NoMemoryException
             || (cause instanceof NoRoomException
@@ -395,6 +394,7 @@ final class Indexer implements AutoCloseable {
       reopening = new Reopening(edition, parts, backlog, follower == null ? 0 : bytesPerSlot);
     }
     lacksMemory = forMemory;
+    broken = true;
     retryAtNanos = clock.nowNanos() + Math.min(failures, 30) * NAP_NANOS;
     if (cause instanceof StoreException
         || cause instanceof NoRoomException

@@ -47,6 +47,7 @@ final class CopyRoom {
   }
 
   private final LongSupplier spareBytes;
+  private final LongSupplier deltaBytes;
   private final long assuredBytes;
   private final boolean maps;
   private final Set<BaseFile> files = ConcurrentHashMap.newKeySet();
@@ -55,6 +56,11 @@ final class CopyRoom {
 
   /** Copies may take {@code assuredBytes} in all, however little is spare. */
   CopyRoom(LongSupplier spareBytes, long assuredBytes, boolean maps) {
+    this(spareBytes, Region::allUsedBytes, assuredBytes, maps);
+  }
+
+  CopyRoom(LongSupplier spareBytes, LongSupplier deltaBytes, long assuredBytes, boolean maps) {
+    this.deltaBytes = deltaBytes;
     this.spareBytes = spareBytes;
     this.assuredBytes = assuredBytes;
     this.maps = maps;
@@ -78,7 +84,7 @@ final class CopyRoom {
 
   /** The memory that bases and deltas hold now, with those that are being made or let go. */
   long heldBytes() {
-    return copiedBytes() + fillingBytes.get() + Region.allUsedBytes();
+    return copiedBytes() + fillingBytes.get() + deltaBytes.getAsLong();
   }
 
   /** Memory that is freed between the two readings must not count as gone. */

@@ -32,9 +32,13 @@ public final class BaseMemory {
   public static Runnable limitAll(LongSupplier bytes) {
     awaitClosed();
     CopyRoom real = CopyRoom.ofProcess;
-    long others = Region.allUsedBytes();
+    long ofEarlierTests = Region.allUsedBytes();
     CopyRoom.ofProcess =
-        new CopyRoom(() -> bytes.getAsLong() + others - CopyRoom.ofProcess.heldBytes(), 0, false);
+        new CopyRoom(
+            () -> bytes.getAsLong() - CopyRoom.ofProcess.heldBytes(),
+            () -> Region.allUsedBytes() - ofEarlierTests,
+            0,
+            false);
     return () -> CopyRoom.ofProcess = real;
   }
 
