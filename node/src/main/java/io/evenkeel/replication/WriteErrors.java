@@ -7,6 +7,7 @@ import io.evenkeel.runtime.ApiException;
 public final class WriteErrors {
   static final String OLD_MAPPING = "mapping_changed_exception";
   static final String UNKNOWN = "write_outcome_unknown_exception";
+  private static final String UNAVAILABLE = "unavailable_shards_exception";
   static final String NO_INDEX = "index_not_found_exception";
 
   /** Stands for a write that its leader passed over. It is sent again, so no client sees this. */
@@ -55,7 +56,11 @@ public final class WriteErrors {
   }
 
   public static WriteResult.Failed unavailable(String reason) {
-    return new WriteResult.Failed(503, "unavailable_shards_exception", reason);
+    return new WriteResult.Failed(503, UNAVAILABLE, reason);
+  }
+
+  public static boolean isUnavailable(WriteResult result) {
+    return result instanceof WriteResult.Failed failed && failed.type().equals(UNAVAILABLE);
   }
 
   /** Its permit has ended. */

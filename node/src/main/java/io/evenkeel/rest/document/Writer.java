@@ -5,6 +5,7 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.index.Catalog;
@@ -49,6 +50,7 @@ final class Writer {
   private final List<PendingAction> slice = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks(this::meanOneIndex);
   private final FormerIndexes formerIndexes;
+  private final DownGroups downGroups;
 
   /**
    * Whether this router's map is known to have every change that was acknowledged before the
@@ -84,6 +86,7 @@ final class Writer {
     this.memory = memory;
     bases = new Bases(documents, memory);
     formerIndexes = new FormerIndexes(indexes, documents, permit, arrival);
+    downGroups = new DownGroups(indexes);
     this.only = only;
     this.indexes = indexes;
     this.documents = documents;
@@ -319,6 +322,7 @@ final class Writer {
   /** Takes on the first of the jobs, or all. Returns false if it has met a change to the index. */
   private boolean attempt(OpenIndex index, List<PendingAction> jobs) {
     awaitTurn(index, jobs.getFirst());
+    downGroups.refuse(jobs);
     // Before an update is judged by a listing that lacks the failed write.
     setbacks.holdBack(slice);
     List<PendingAction> updates =
@@ -332,6 +336,11 @@ final class Writer {
     }
 
     List<PendingAction> based = updates.subList(0, stored.size());
+    for (int i = 0; i < stored.size(); i++) {
+      if (stored.get(i) instanceof ReadResult.Unconfirmed) {
+        downGroups.note(based.get(i));
+      }
+    }
     try {
       if (!based.isEmpty()) {
         // An update may end with no write, so no leader would notice that its alias has moved.
@@ -415,6 +424,9 @@ final class Writer {
         unchanged = false;
       } else {
         jobs.get(i).finish(results.get(i));
+      }
+      if (WriteErrors.isUnavailable(results.get(i))) {
+        downGroups.note(jobs.get(i));
       }
     }
     return unchanged;

@@ -9,6 +9,7 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.Scope;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Intent;
 import io.evenkeel.map.Outcome;
@@ -226,7 +227,11 @@ public final class Indexes {
 
   /** The group that holds the id, in every index. */
   public int groupOf(String id) {
-    return coordination.map().groupOf(Hashes.of(id)).id();
+    return groupHolding(id).id();
+  }
+
+  public Group groupHolding(String id) {
+    return coordination.map().groupOf(Hashes.of(id));
   }
 
   /** Some id of each group, by which a question can reach it. */
