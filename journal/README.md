@@ -17,7 +17,7 @@ These twenty decisions explain today's design. The sections below list every pag
 | 4 | [Listings lie in RocksDB's blob files](record-store.md) | Compaction then moves only keys. |
 | 5 | [A write is acknowledged once every member has applied it](acknowledging-writes.md) | Any member can then answer for a frozen one. |
 | 6 | [Two servers share one lease](leases-and-eviction.md) | Heartbeats do not grow with the number of groups. |
-| 7 | [A late write is superseded](order-of-arrival.md) | A router cannot tell whether a client has given up. |
+| 7 | [Requests are ordered by proof](order-of-arrival.md) | A router cannot tell whether a client has given up, and an estimate lost writes. |
 | 8 | [A group splits where it stands](splitting-groups.md) | A copy of the whole is a copy of each half, so the protocol gains no step. |
 | 9 | [The map spreads through watchers](map-spread.md) | In a fixed tree, a dead parent hides the news of its own death. |
 | 10 | [Two histories of the map are never merged](forked-maps.md) | Each fix of the merge left another loss. |
@@ -54,6 +54,7 @@ These twenty decisions explain today's design. The sections below list every pag
 
 ## Writes and failures
 
+- [What a dictionary may keep, and how it is deleted](shedding-dictionaries.md)
 - [Laying out the record store](record-store.md)
 - [Storing each id's dates, and headers for moves](stamps.md)
 - [A write that is held up gives way, and one that races need not](held-up-writes.md)
@@ -87,6 +88,7 @@ These twenty decisions explain today's design. The sections below list every pag
 
 ## Searches
 
+- [A search's working memory, and searches that prove costly](working-memory.md)
 - [Plans that need nothing from the server](self-contained-plans.md)
 - [Counting every term](rare-terms.md)
 - [Making the kernel the index](kernel-as-index.md), and [the kernel as a cache](search-kernel.md) before it
@@ -139,6 +141,8 @@ These twenty decisions explain today's design. The sections below list every pag
 
 ## Indexing
 
+- [One reading of a source's keys](source-keys.md)
+- [Short memory](short-memory.md)
 - [Changing a definition in place](redefinition.md)
 - [Analysing a listing](analysing-listings.md), and [changing a built-in analyzer](analysis-versions.md)
 - [Folding](folding.md), and [the cost of indexing in Lucene](indexing-cost.md) before it
@@ -150,6 +154,7 @@ These twenty decisions explain today's design. The sections below list every pag
 
 ## Measuring
 
+- [Checking the order of requests from outside](checking-order.md), and [tests that had been loosened](loosened-tests.md)
 - [The benchmark's corpus and method](benchmark-method.md)
 - [Earlier timings](earlier-timings.md)
 - [What the benchmark is made of](bench-corpus.md)
@@ -173,6 +178,7 @@ These twenty decisions explain today's design. The sections below list every pag
 
 ## Plumbing and tools
 
+- [What went with feature level 16](level-eighteen.md)
 - [One derived codec for every message](message-codec.md)
 - [Connections in a large cluster](connections.md)
 - [The router's HTTP front end](http-front-end.md)

@@ -8,10 +8,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | Fixed, but for an assumption |
-| [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
 | [A deletion erased the write of a client that had just given it up](deletion-takes-a-simultaneous-write.md) | Partly fixed |
+| [A write that was given up undoes its client's next one inside the window](given-up-write-within-the-window.md) | Open |
 | [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | No fix is possible |
 | [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Fixed, but for an assumption |
+| [The last seconds' writes are lost unnoticed if all their disks are put back and their routers restart](old-disks-before-the-coordinators-hear.md) | Open |
 | [The advice for a table with two columns of ids overwrote rows](advised-id-field-overwrites-namesakes.md) | Fixed |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A held-up write undoes later ones if its alias moves twice](alias-moved-twice-undoes-later-writes.md) | Fixed |
@@ -35,15 +36,18 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router that dropped off the network brought deleted listings back](cut-off-router-revives-deleted.md) | Fixed |
 | [A snapshot that began during a long round had no moments](cut-round-leaves-a-gap.md) | Fixed |
 | [After `declare-lost`, `latest` lacked the lost groups' listings](declare-lost-drops-shipped-writes.md) | Fixed |
+| [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Fixed |
 | [Nodes that are declared lost behind a complete partition lose changes](declared-lost-behind-a-complete-partition.md) | Fixed |
 | [A delete by query with `min_score` deleted listings that had not matched](delete-by-query-widens-as-it-goes.md) | Fixed |
 | [A delete through an alias went to the index that the alias had left](delete-through-switched-alias.md) | Fixed |
 | [Deleting another index let an earlier release's deleted listings return from a stale disk](deleted-index-voids-the-proof.md) | Fixed |
 | [A deletion went on without a group that was still taking writes](deletion-passes-a-cut-off-group.md) | Fixed |
+| [With `evenkeel.deleteUnderFeeds`, a given-up deletion erased its client's next write](deletion-under-feeds-erases-later-writes.md) | Fixed |
 | [A repository that was registered early got no log](early-repository-never-logs.md) | Fixed |
 | [elasticdump's backup of a live index lacked untouched listings](elasticdump-stops-early.md) | Fixed |
 | [A returning server dropped changes at an equal version](equal-versions-hide-returning-edits.md) | Fixed |
 | [After `groups` was edited in `cluster.json`, exports lacked listings](export-trusts-settings-file.md) | Fixed |
+| [load took company:id for a listing's id before its guid](extension-id-beats-the-guid.md) | Fixed |
 | [A damaged copy that could not be read counted as pooled](failed-pooling-counts-as-done.md) | Fixed |
 | [A router's fast clock made `latest` skip the log](fast-clock-makes-latest-skip-the-log.md) | Fixed |
 | [One bad bit in an index file made a delete by query remove a good listing](flipped-index-bit-deletes-listing.md) | Fixed |
@@ -74,8 +78,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A large bulk at a frozen router looked new, and undid later writes](large-bulk-at-frozen-router-looks-new.md) | Fixed |
 | [The steps for a damaged group threw away its only copy](last-holder-is-not-waited-for.md) | Fixed |
 | [A damaged last copy was thrown away if nobody had pooled it](last-holder-still-thrown-away.md) | Fixed |
+| [Late updates passed, or were superseded by, updates that they did not commute with](late-upsert-loses-its-listing.md) | Fixed |
 | [A write that was delayed on its way could follow a newer one](late-write-follows-a-newer-one.md) | Fixed |
 | [`latest` left out what a scan had just shipped](latest-skips-a-scanned-round.md) | Fixed |
+| [load replaced listings that differed only in a field of _source.excludes](load-is-blind-to-excluded-fields.md) | Fixed |
 | [Four small files loaded as other listings](load-misreads-four-small-files.md) | Fixed |
 | [`load` lost or misread rows, and exited 0](load-misreads-in-silence.md) | Fixed |
 | [`load` stored salaries as dates, or divided them by 1,000](load-misreads-numbers.md) | Fixed |
@@ -101,12 +107,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A move from OpenSearch missed the last writes](move-misses-last-writes.md) | Fixed |
 | [A held-up bulk followed its alias, and undid later deletes and edits](moved-alias-revives-deleted.md) | Fixed |
 | [Moving from OpenSearch, or an export, changed listings](moving-changes-listings.md) | Fixed |
+| [load cut a MySQL dump at each carriage return](mysql-dump-is-cut-at-a-return.md) | Fixed |
 | [`knn` could not tell very near vectors apart](near-vectors-all-tie.md) | Fixed |
 | [A new field changed the meaning of a scroll, a reindex or a delete by query](new-field-changes-a-running-query.md) | Fixed |
 | [A held-up write with a new field slipped past a delete by that field](new-field-slips-past-a-delete-by-query.md) | Fixed |
 | [A lost server's newest disk does not end the wait after a rollback](newest-disk-returns-to-a-rollback.md) | Fixed |
 | [A null filter made an alias of every listing](null-filter-at-creation.md) | Fixed |
 | [A null list of ids let a delete by query take every listing](null-ids-delete-everything.md) | Fixed |
+| [A cluster whose disks were older than its shipped log stayed green](old-disks-go-green-beside-the-log.md) | Fixed |
 | [After a return to old disks, `latest` undoes shipped deletes and edits](old-disks-undo-shipped-deletes.md) | Fixed |
 | [A large export from 0.1.0, or from a smaller cluster, could not be restored](old-export-does-not-restore.md) | Fixed |
 | [An old map with new servers hid the later writes of an undeleted index](old-map-and-new-servers-hide-later-writes.md) | Fixed |
@@ -115,17 +123,22 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Going back to 2e4dda70 ignored a returning server's checkpoint](old-release-ignores-checkpoints.md) | Fixed |
 | [One bad byte in each store of 47c6f86 cost every listing at the upgrade](old-store-left-unread.md) | Fixed |
 | [One bad bit dropped a returning server's checkpoint](one-bad-bit-drops-the-checkpoint.md) | Fixed |
+| [One listing failed every restore of its index](one-listing-spoils-every-restore.md) | Fixed |
 | [A server deleted the last copy of its groups](only-copies-deleted.md) | Fixed |
 | [A write that got a 500 was applied after a later noop, 404 or write by query](outcomes-before-unknown-writes.md) | Fixed |
 | [Two exports to one file destroyed it](overlapping-exports.md) | Fixed |
+| [After a server's short pause, an acknowledged delete was dropped for an earlier edit](paused-leader-drops-a-later-delete.md) | Fixed |
 | [A router that was paused through a restore of the map gave its lost steps to a server, or kept them](paused-router-feeds-lost-steps.md) | Fixed |
 | [A frozen server made a cluster delete its own shipped rounds](paused-server-deletes-shipped-rounds.md) | Fixed |
 | [The saved pins had question marks if the locale was not installed](pins-saved-as-question-marks.md) | Fixed |
+| [A held-up write took a later date, and undid a later delete](pipelined-request-redates-a-write.md) | Fixed |
 | [A power cut after a command's success left empty certificates, or no export](power-cut-after-success.md) | Fixed |
 | [Query strings and `multi_match` found other listings than OpenSearch's](query-string-differences.md) | Fixed |
 | [A reindex followed its destination alias after it had started](reindex-follows-a-moved-alias.md) | Fixed |
 | [A reindex's copy superseded the write that it had missed](reindex-supersedes-a-write-that-it-missed.md) | Fixed |
+| [`load` went back to `company:id` if one job's guid happened to equal it](reload-takes-the-company-id-by-coincidence.md) | Fixed |
 | [A returning lost server dropped its deletes, and edits that a reloaded backup hid](reloaded-backup-hides-returning-edits.md) | Fixed |
+| [A scoped user's replacement erased an acknowledged write of a hidden field](replace-erases-earlier-hidden-update.md) | Fixed |
 | [A group started again empty, though a server had its listings](replaced-member-not-asked.md) | Fixed |
 | [Parts of a request were dropped or garbled without a word](requests-read-in-part.md) | Fixed |
 | [A bad byte just after a rescue cost hundreds of listings](rescued-listings-sit-in-the-log.md) | Fixed |
@@ -144,6 +157,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A running router could fail to notice a rollback](running-router-is-no-witness.md) | Fixed |
 | [Running servers followed the steps of a restored map, which was never merged](running-servers-follow-a-forked-map.md) | Fixed |
 | [`load --same-feed` replaced the wrong listings](same-feed-replaces-the-wrong-namesakes.md) | Fixed |
+| [A scoped user's update dropped the empty elements of arrays that it did not touch](scoped-update-drops-empty-elements.md) | Fixed |
+| [A scroll or point in time left out a listing that was edited twice as it opened](scroll-drops-a-listing-edited-twice.md) | Fixed |
 | [The scrub missed damage under cached pages](scrub-reads-the-page-cache.md) | Fixed |
 | [`load` replaced another feed's listings](second-feed-overwrites.md) | Fixed |
 | [Two clusters made from the same settings took each other's disks](second-new-cluster.md) | Fixed |
@@ -154,6 +169,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router that was frozen for under half a second brought deleted listings back](short-freeze-revives-deleted.md) | Fixed |
 | [A delete of what is unlike a text took the listings that were like it](similar-listings-are-deleted.md) | Fixed |
 | [A null alias filter, or a size of 0, let a delete take every listing](slips-delete-everything.md) | Fixed |
+| [A request was dated by its head, though its client made the rest later](slow-body-is-superseded.md) | Fixed |
 | [Under restored coordinators, a stale server evicted the current ones](stale-server-evicts-the-current-ones.md) | Fixed |
 | [A server that was down before all others were lost passes for an old disk](stale-survivor-passes-for-an-old-disk.md) | Fixed |
 | [A write of two lost servers was dropped if they stopped before the links healed](stopped-lost-servers-go-by-terms.md) | Fixed |
@@ -162,6 +178,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A suspended machine could answer on an ended lease](suspended-machine.md) | Fixed |
 | [Deleting a snapshot erased a repository in a subfolder](sweep-wipes-inner-repository.md) | Fixed |
 | [A takeover whose reply was lost ended the log](takeover-drops-the-log.md) | Fixed |
+| [A delete by query that was answered with a task deleted its client's next write](task-deletes-the-next-write.md) | Fixed |
 | [A task outlived its user's key](task-outlived-its-key.md) | Fixed |
 | [One bad bit on each of three servers took every listing away](three-bad-bytes.md) | Fixed |
 | [Over HTTPS, a write was applied after its client had closed](tls-close-revives-deleted.md) | Fixed |
@@ -183,10 +200,40 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [While a server is away, edits and deletes change no weight](absent-server-freezes-weights.md) | Open |
+| [While a server is away, growth publishes term counts that lack its listings](absent-server-skews-scores.md) | Open |
+| [`search_as_you_type` ranks otherwise than OpenSearch around stop words](as-you-type-ranks-by-false-pairs.md) | Open |
+| [An index template drops the dynamic templates of its components](components-lose-dynamic-templates.md) | Open |
+| [A copy of a cluster that shares its repository can supply a third cluster's restore](copy-supplies-a-third-clusters-restore.md) | Open |
+| [A dump whose ids have a backslash is doubled by its first load after 0.2.0](dump-ids-change-after-upgrade.md) | Open |
+| [A database's text dump loses the quotes around a value](dump-loses-its-quotes.md) | Open |
+| [An XML feed's text is garbled with no warning](feed-text-is-garbled-silently.md) | Open |
+| [Pages by `from` in a point in time can repeat listings](filled-first-page-repeats-after-restarts.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
+| [An XML feed that groups its jobs is loaded as one listing for each group](grouped-feed-loads-its-groups.md) | Open |
+| [HTML in an XML description becomes an object, or is escaped in part](html-in-a-feed-is-misread.md) | Open |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
-| [After most servers had died, scores came from the survivor's listings alone](survivor-publishes-partial-counts.md) | Partly fixed |
+| [`load` ignores `dynamic_templates`](load-overrides-dynamic-templates.md) | Open |
+| [After one zone's loss, a router that starts ranks otherwise than one that ran on](new-router-scores-by-survivors.md) | Open |
+| [A workbook's time past midnight is loaded as a date in 1900](night-shift-ends-in-1900.md) | Open |
+| [An index from before 0.3.0 misses plurals under `jobs` until it is redefined](old-index-misses-plurals.md) | Open |
+| [One odd job turns an XML object into markup in all listings](one-job-turns-objects-into-markup.md) | Open |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
+| [A pattern of field names passes over range fields](patterns-pass-over-ranges.md) | Open |
+| [A moment is restored with an old mapping if only late servers dated the change](paused-server-misdates-a-change.md) | Partly fixed |
+| [The phrase suggester shows a filler and doubles a word](phrase-suggestions-repeat-words.md) | Open |
+| [Which XML element gets a field's name depends on the order of the listings](prefixed-fields-swap-names.md) | Open |
+| [A field that first comes during a redefinition ignores the new dynamic templates](redefinition-maps-by-the-old-templates.md) | Open |
+| [After a restart of the servers, a router that missed a purge keeps the counts from before it](router-declines-true-counts-for-good.md) | Open |
+| [A search's script sees each of a listing's booleans once](scripts-see-each-boolean-once.md) | Open |
+| [The `search` command leaves out `search_as_you_type` fields](search-command-skips-type-ahead.md) | Open |
+| [After most servers had died, scores came from the survivor's listings alone](survivor-publishes-partial-counts.md) | Partly fixed |
+| [A workbook's row of totals, or a banner, is stored as a listing](totals-row-loads-as-a-listing.md) | Open |
+| [Under `jobs`, typing "men" finds managers and no mentor](typing-men-finds-managers.md) | Open |
+| [Formulas that were never calculated are loaded as 0](uncalculated-formulas-load-as-zero.md) | Open |
+| [A workbook's postcodes, telephone numbers and references lose digits](workbook-codes-lose-their-zeros.md) | Open |
+| [A workbook's error cell is known only by its spelling](workbook-errors-go-by-spelling.md) | Open |
+| [An XML export of a database loads its other tables as listings](xml-dump-loads-other-tables.md) | Open |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
 | [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
@@ -194,6 +241,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Searches under custom analysis differed from OpenSearch's](analysis-differs-from-opensearch.md) | Fixed |
 | [Small differences around aliases and URL parameters](boards-small-differences.md) | Fixed |
 | [A boost of 0 on a function_score changed its matches](boost-and-min-score.md) | Fixed |
+| [Two additions to one id in a bulk were applied in the opposite order](bulk-additions-run-out-of-order.md) | Fixed |
 | [A bulk under way kept the old mapping, so a new field missed its listings](bulk-keeps-the-old-mapping.md) | Fixed |
 | [A large bulk refused a listing that fits](bulk-refuses-a-listing-that-fits.md) | Fixed |
 | [A collapsed search with no match emptied its global facets](collapse-empties-global-facets.md) | Fixed |
@@ -216,6 +264,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A deep reply loaded as one listing](deep-reply-loads-as-one-listing.md) | Fixed |
 | [Six small wrong answers about aliases and definitions](definition-wrong-answers.md) | Fixed |
 | [Small differences from OpenSearch in the document API](document-api-small-differences.md) | Fixed |
+| [Dotted keys made several values of one range or completion](dotted-bounds-match-every-value.md) | Fixed |
+| [An update by dotted keys left a listing at its old place too](dotted-update-keeps-the-old-point.md) | Fixed |
 | [`drain --wait` said that a full server held nothing, and never ended for a dead one](drain-wait.md) | Fixed |
 | [Editing a listing's weight made the best completion vanish](edits-drop-completions.md) | Fixed |
 | [A low `max_expansions` chose the wrong terms](expansions-came-from-statistics.md) | Fixed |
@@ -225,7 +275,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
 | [A few servers could confirm a router's old map](few-servers-confirm-an-old-map.md) | Fixed |
 | [A client that kept the first scroll id got one page for ever](first-scroll-id-never-ends.md) | Fixed |
+| [Edits that were folded together took their versions out of order](folded-edits-out-of-order.md) | Fixed |
 | [A moment whose definitions were forgotten got later ones](forgotten-definitions-are-guessed.md) | Fixed |
+| [After a fork, the kept side carried on the other side's log](fork-mixes-the-log.md) | Fixed |
 | [With a decay from now, search_after repeated listings](fresh-first-pages-repeat.md) | Fixed |
 | [A snapshot taken just after a return to old disks gets writes that were given up](fresh-snapshot-gets-given-up-writes.md) | Fixed |
 | [Differences in functions and terms facets](function-and-facet-differences.md) | Fixed |
@@ -245,6 +297,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A large page with facets named a healthy server under steady edits](large-page-outrun-by-edits.md) | Fixed |
 | [A held change of settings reached the index that its alias had moved to](late-change-follows-its-alias.md) | Fixed |
 | [A late script got a noop from a later write](late-script-got-a-noop.md) | Fixed |
+| [`latest` gave a deleted index though another had its name](latest-passes-over-a-new-index.md) | Fixed |
 | [`latest` names a moment, and gives an index that had been replaced by then](latest-undoes-a-repair.md) | Fixed |
 | [`load` doubled an edited row, and let a hit replace another index's](load-doubles-an-edited-row.md) | Fixed |
 | [`load` dropped a dump's text `\N`, and loaded a notice that had an id](load-drops-a-text-and-keeps-a-notice.md) | Fixed |
@@ -271,6 +324,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [An alias that moved during a bulk put one id's items out of order](moved-alias-reorders-a-bulk.md) | Fixed |
 | [Scores changed with no write while listings moved](moves-change-scores.md) | Fixed |
 | [A negated word on unmapped fields dropped every listing](negation-on-an-unmapped-field.md) | Fixed |
+| [A new field made a point in time end early, or repeat listings](new-field-cuts-a-point-in-time-short.md) | Fixed |
 | [Three odd values were misread](odd-values-in-new-spellings.md) | Fixed |
 | [A backup from before the upgrade brought back a deleted index](old-backup-revives-deleted-index.md) | Fixed |
 | [An old map denies an index, and acknowledges a deletion that does not hold](old-map-answers-for-indexes.md) | Fixed |
@@ -286,6 +340,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A paused router counted by an old filter, and refused a valid sort](paused-router-uses-old-definition.md) | Fixed |
 | [Under `jobs`, some plurals did not find their singulars](plurals-miss-under-jobs.md) | Fixed |
 | [A point in time that was paged by from skipped a listing after a delete](point-in-time-by-from-skips.md) | Fixed |
+| [With a post_filter, a point in time's facets counted newer listings and lost edited ones](point-in-time-facets-miscount.md) | Fixed |
 | [`load` let a postcode be read as a geohash](postcode-is-read-as-a-geohash.md) | Fixed |
 | [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
@@ -293,7 +348,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A range facet counted a missing float below its bound](range-facet-misplaces-missing-float.md) | Fixed |
 | [Combinations of search options gave wrong answers](ranking-combinations.md) | Fixed |
 | [The `term` suggester took rare words for misspellings](rare-words-are-corrected.md) | Fixed |
-| [Edits that were folded together took their versions out of order](folded-edits-out-of-order.md) | Fixed |
 | [A very rare word weighed too little, so its listing could miss the first place](rare-words-weigh-too-little.md) | Fixed |
 | [On Kubernetes, empty disks founded a second cluster while the tickets lasted](read-only-tickets-found-twice.md) | Fixed |
 | [`_redefine` built nothing for a filter that was listed in one string](redefine-skips-listed-filter.md) | Fixed |
@@ -311,11 +365,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A replaced server that returned put stale and deleted listings into scores](returned-server-skews-scores.md) | Fixed |
 | [A paused server gave a moment an old mapping and old aliases](returning-server-revives-an-old-definition.md) | Fixed |
 | [A score that had lost its last digit got other weights](rounded-cursor-gets-other-weights.md) | Fixed |
+| [After a return to old disks, a router showed lost versions in place of new edits](router-shows-hits-of-a-lost-history.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A scoped user could block another's ids, and learn of hidden fields and listings](scope-gaps-in-ids-and-sources.md) | Fixed |
 | [A scoped user could read hidden fields' names, and take its alias's name](scope-gaps-in-mappings-and-aliases.md) | Fixed |
+| [Under a scope with `now`, scrolls and points in time lost listings](scope-with-now-loses-listings-in-paging.md) | Fixed |
 | [A scoped user's script could be made to read a hidden field on its leader](scoped-rerun-trusts-hashes.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
+| [Some scripts gave other results than OpenSearch's](script-results-differ.md) | Fixed |
 | [A script took a listing at version 0 for a new one](script-took-version-zero-for-no-listing.md) | Fixed |
 | [A scroll that began after a power cut lacked listings](scroll-after-a-power-cut-lacks-listings.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
@@ -331,6 +388,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A quick return to the newest disks hid the history between](short-return-loses-its-branch.md) | Fixed |
 | [`more_like_this` found nothing through a pattern of fields](similar-jobs-by-field-pattern.md) | Fixed |
 | [Adding servers left listings doubled, and deleted ones back, in searches](split-doubles-and-revives-listings.md) | Fixed |
+| [A point in time gave Spring Data's cursor an empty first page](spring-cursor-gets-an-empty-page.md) | Fixed |
 | [A new Java or Lucene left stale terms in the search index](stale-terms-after-a-new-java.md) | Fixed |
 | [A stopped restore was reported as a success](stopped-restore-reports-success.md) | Fixed |
 | [An old snapshot stood in for an index that was rebuilt before an upgrade](successor-from-before-upgrade-is-hidden.md) | Fixed |
@@ -352,11 +410,20 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [Scoped users without a prefix share their free ids](scoped-users-share-free-ids.md) | Open |
+| [Private details of single listings stayed on disk after their index was deleted](deleted-contacts-stay-in-dictionaries.md) | Fixed |
+| [A key that ends in a dot let a scoped user write and read a hidden field](dotted-key-passes-hidden-field.md) | Fixed |
 | [A node went on trusting a dropped authority](dropped-authority-stays-trusted.md) | Fixed |
 | [`export` of a filtered alias wrote the whole index](export-ignores-alias-filter.md) | Fixed |
 | [`export --overwrite` replaced a link, and opened a private backup to all](export-replaces-a-link.md) | Fixed |
 | [A listing's keyword could forge lines in servers' logs](forged-log-lines.md) | Fixed |
+| [A `--hide` pattern with a key's final dot hid nothing](hide-pattern-with-a-dot-hides-nothing.md) | Fixed |
 | [The routers' HTTPS key was enough to join the cluster](https-key-joins-cluster.md) | Fixed |
+| [A null in a scope's filter opened the index, and a wrapped `now` was 1970](null-in-filter-opens-index.md) | Fixed |
+| [A scoped user could block another's id for good](scoped-user-exhausts-an-id.md) | Fixed |
+| [Any reader could end every user's scrolls, or take them all](scrolls-had-no-owners.md) | Fixed |
+| [A user with two passwords could have two scopes](second-password-keeps-old-scope.md) | Fixed |
+| [With shared scores, a suggester showed words that only others' listings have](suggester-shows-words-outside-filter.md) | Fixed |
 | [The write role could cancel the admin's redefinition](writer-cancels-redefinition.md) | Fixed |
 
 ## Crashes and hangs
@@ -365,10 +432,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Servers could not restart while another program kept their disk full](k24-full-disk-keeps-servers-down.md) | Partly fixed |
 | [A message of over 128 MiB was dropped by its sender](large-message-is-dropped.md) | Partly fixed |
+| [After an outage during growth, the empty new server counts as full](outage-ends-a-filling-early.md) | Open |
+| [An index takes no writes if the coordinators fail while it is being deleted](seal-outlasts-the-coordinators.md) | Open |
 | [Reading absent ids ended a router during an upgrade](absent-ids-kill-a-router-in-an-upgrade.md) | Fixed |
 | [One alias request ended every server and router, at every start](alias-ends-the-cluster.md) | Fixed |
 | [A few dozen aliases ran the coordinators out of memory, for good](aliases-fill-the-coordinators.md) | Fixed |
 | [After every coordinator's disk was lost, a leader that missed the running servers never got their map](all-lost-leader-cut-off.md) | Fixed |
+| [A bulk hung for minutes while one group was down](bulk-of-updates-hangs-beside-a-down-group.md) | Fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [Edits were refused for good when a word's mean was 33 and a third](cap-rounded-below-its-limit.md) | Fixed |
 | [A checkpoint kept the last copy out of the cluster](checkpoint-keeps-the-last-copy-out.md) | Fixed |
@@ -388,6 +458,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A group stayed down though a lost holder had returned with every write](empty-partners-keep-a-returned-disk-waiting.md) | Fixed |
 | [`export` waits for ever if a router goes silent in the middle of a reply](export-hangs.md) | Fixed |
 | [A page of an export read every tombstone](export-page-reads-every-tombstone.md) | Fixed |
+| [A terms facet on a keyword with many values ended every server](facet-on-many-values-kills-servers.md) | Fixed |
 | [A fold met a null that the code cannot make](fold-meets-a-null.md) | Fixed |
 | [A frozen bucket stopped another repository's log](frozen-bucket-stops-other-backups.md) | Fixed |
 | [A full disk kept a returned server out of the cluster](full-disk-keeps-a-returned-server-out.md) | Fixed |
@@ -398,12 +469,15 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One highlighted search ended a router](highlight-kills-router.md) | Fixed |
 | [A hung disk failed writes for as long as it lasted, while health was green](hung-disk-stays-green.md) | Fixed |
 | [A rebuild of many indexes with large listings ran a server out of heap](indexes-analyse-large-listings-at-once.md) | Fixed |
+| [Searches with large scripts, sent one after another, ran servers out of heap](kept-scripts-fill-the-heap.md) | Fixed |
 | [Large examples for `more_like_this` ended a router](large-examples-kill-the-router.md) | Fixed |
 | [Redefinitions with a large `_meta` ended a small router](large-meta-ends-a-small-router.md) | Fixed |
 | [One search ran its router out of memory](large-plan-kills-router.md) | Fixed |
 | [Four large searches at once ended every server](large-plans-kill-servers.md) | Fixed |
 | [Four large searches ended every server with a small heap](large-searches-fill-a-small-heap.md) | Fixed |
+| [A snapshot of 20M listings finished no group in 19 minutes](large-snapshot-finishes-no-group.md) | Fixed |
 | [Many large updates at once stalled a router](large-updates-stall-router.md) | Fixed |
+| [A mended link delivered `declare-lost` to the coordinators that it was about](late-declaration-takes-the-other-leader.md) | Fixed |
 | [2,000 simulated servers were never laid out](layout-outlasts-the-lead.md) | Fixed |
 | [A leading coordinator that was cut off from the servers kept the lead](leader-cut-off-from-the-servers.md) | Fixed |
 | [A leading coordinator that heard only its own machine's servers kept the lead](leader-hears-only-its-own-machine.md) | Fixed |
@@ -424,12 +498,15 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A definition from ed300521 ended the nodes after an upgrade](old-definition-stops-upgraded-cluster.md) | Fixed |
 | [Old definitions filled the heap](old-definitions-fill-heap.md) | Fixed |
 | [One bulk with new fields ran every server out of memory](old-definitions-fill-the-servers.md) | Fixed |
+| [One closed search index stopped every write of a cluster](one-closed-index-stops-the-cluster.md) | Fixed |
 | [One cut link made a green cluster refuse writes](one-cut-link-refuses-writes.md) | Fixed |
 | [One search could run every server out of heap](one-search-kills-servers.md) | Fixed |
 | [One cut link stopped the writes of a group of two for as long as it lasted](pair-link-cut-refuses-for-good.md) | Fixed |
 | [One search stopped a router's other searches for minutes](percentiles-freeze-the-router.md) | Fixed |
 | [One search of phrases ended every server](phrases-fill-the-heap.md) | Fixed |
+| [Many phrases, or the largest listings, ran servers with many cores out of heap](phrases-on-many-threads-fill-the-heap.md) | Fixed |
 | [Groups were given to full servers, and a full server never got its room back](plan-ignores-disks.md) | Fixed |
+| [A power cut soon after a fold lost the whole search index](power-cut-loses-the-search-index.md) | Fixed |
 | [A coordinator that had missed large changes could not catch up](raft-batch-strands-a-coordinator.md) | Fixed |
 | [The coordinators could hang in an election after all their disks were lost](readmitted-coordinator-ends-itself.md) | Fixed |
 | [After the loss of every coordinator, the new ones never took the map from running servers](refounding-ignores-running-servers.md) | Fixed |
@@ -440,10 +517,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A rescue kept the source that its store was condemned for](rescue-keeps-a-bad-source.md) | Fixed |
 | [A node that restarted among those of the next release would never have joined](restarted-node-never-learns-the-level.md) | Fixed |
 | [One restored definition stopped every server for over 20 s](restored-definition-stops-all-writes.md) | Fixed |
+| [A retired server held up the feature level, and every change after a restart](retired-server-blocks-a-restart.md) | Fixed |
 | [A server that had been down for five minutes got no groups](returned-server-is-set-aside.md) | Fixed |
 | [One small edit in each of many indexes ended every server](roomy-deltas-kill-servers.md) | Fixed |
 | [A router that could not reach the first server ranked nothing](router-cut-off-from-the-root.md) | Fixed |
 | [Routers ran out of memory in an overload](routers-run-out-of-memory.md) | Fixed |
+| [One `toLowerCase` in a script held servers, routers and leaders for minutes](script-lowercase-outruns-limits.md) | Fixed |
+| [An update script ended two of three servers](script-rerun-ends-servers.md) | Fixed |
 | [The scrub leaked a byte of memory for each byte that it read](scrub-leaks-memory.md) | Fixed |
 | [Writes that waited for a seal held up those to other indexes](sealed-writes-hold-up-other-indexes.md) | Fixed |
 | [Listings that shared many values stopped every index's writes](shared-values-stop-writes.md) | Fixed |
@@ -470,17 +550,24 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Listings with unique links ran servers out of heap](unique-keywords-fill-the-heap.md) | Fixed |
 | [A hundred large listings ended a router while they waited for a turn at analysis](waiting-listings-kill-router.md) | Fixed |
 | [A server that only one following coordinator reached was never marked down](walled-off-server-stays-up.md) | Fixed |
+| [Averages over millions of matches ran every server out of heap](wide-metrics-kill-servers.md) | Fixed |
 | [Many distinct words ran servers out of heap, at every start too](word-counts-fill-the-heap.md) | Fixed |
 
 ## Balance
 
 | Bug | Status |
 |---|---|
+| [Balance slows or refuses valid writes](balance-refuses-valid-writes.md) | Open |
+| [A draining server takes the writes that the others have no room for](draining-server-takes-the-crowded-word.md) | Open |
+| [Edits crowd a word onto a draining server](edits-crowd-a-draining-server.md) | Open |
 | [A large cluster's first load crawls](first-load-crawls.md) | Partly fixed |
+| [One full disk among four servers keeps the other three moving listings](full-disk-starts-endless-moves.md) | Open |
+| [On 25 to 50 servers, a returning server waits 10 to 15 s to join though every word is level](readmission-waits-for-filling-above-24-servers.md) | Open |
 | [A redefinition refused single writes, and switched at 1.45x](redefinition-refuses-writes-and-ends-uneven.md) | Partly fixed |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Fixed, but for one standstill that was not shown again |
 | [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | Partly fixed |
 | [A word whose listings are in too few groups stays above 1.3x](word-of-one-group.md) | Open |
+| [Health stays yellow after a server was late, on a level cluster at rest](yellow-for-good-after-a-late-server.md) | Open |
 | [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Fixed |
 | [Health stopped naming a word while a server still had its higher cap](excused-word-loses-its-name-early.md) | Fixed |
 | [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
@@ -513,15 +600,24 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [OpenSearch's own mapping of a `search_as_you_type` field is refused](as-you-type-mapping-is-refused.md) | Open |
+| [The container files and the unit did not fit their platforms](container-files-miss-their-platforms.md) | Fixed, but never run there |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
+| [The high-level client cannot open a point in time](high-level-client-opens-no-pit.md) | Open |
+| [opensearch-java cannot read `GET /_nodes/stats`](java-client-cannot-read-node-stats.md) | Open |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Partly fixed |
-| [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
-| [Cold small servers are slow](k21-cold-small-servers.md) | Fixed |
-| [A deleted index left its folder until the next start](deleted-index-leaves-its-folder.md) | Fixed |
-| [Moments among writes that no member has kept are refused](moments-among-scanned-writes.md) | Partly fixed |
+| [Some moments of a repository's outage are refused](moments-among-scanned-writes.md) | Partly fixed |
 | [A write got a 429 because its group's leader changed while it waited](new-leader-refuses-late-writes.md) | Partly fixed |
+| [A large write at a stalled router is refused for its client's previous write](own-last-write-refuses-a-large-one.md) | Open |
+| [`pg_dump`'s SQL is loaded as one listing for each line](pg-dump-loads-its-sql.md) | Open |
+| [Paging by score can end in a 404 before its `keep_alive`](point-in-time-outlives-its-counts.md) | Open |
+| [A refused listing changes the mapping if a dynamic template maps its object](refused-listing-changes-the-mapping.md) | Open |
+| [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
+| [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
+| [An XML element with attributes is text in one file and an object in the next](xml-field-changes-with-the-file.md) | Open |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
+| [The audit log had a task end with a 200 as it started](audit-ends-task-at-its-start.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [`bench` used connections as the router closed them](bench-meets-closed-connections.md) | Fixed |
 | [A bulk deleted a listing, and was refused when it put it back](bulk-is-refused-by-its-own-delete.md) | Fixed |
@@ -529,8 +625,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router that once fell behind on a busy id refused all writes to it](busy-id-stays-in-429s.md) | Fixed |
 | [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Fixed |
 | [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
+| [A closed index stayed closed after nearly all its listings were deleted](closed-index-never-reopens.md) | Fixed |
 | [A completion with sub-fields refused weighted inputs](completion-with-sub-fields-refuses-weights.md) | Fixed |
 | [A changed component broke the templates that use it](component-breaks-its-template.md) | Fixed |
+| [An employer could not replace a listing whose click counter was busy](counter-starves-scoped-writes.md) | Fixed |
 | [Covering a slow server takes requests of its own](covers-take-requests-of-their-own.md) | Fixed |
 | [A router's wrong clock dated a new index](creation-time-is-not-outvoted.md) | Fixed |
 | [A credentials file with a byte order mark named another user](credentials-with-a-byte-order-mark.md) | Fixed |
@@ -540,11 +638,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A damaged round failed the moments of a later snapshot](damaged-round-fails-a-later-snapshot.md) | Fixed |
 | [Edits and deletes freed no disk](dead-blobs-stay.md) | Fixed |
 | [Deleting one index failed a whole snapshot](deleted-index-fails-the-whole-snapshot.md) | Fixed |
+| [A deleted index left its folder until the next start](deleted-index-leaves-its-folder.md) | Fixed |
 | [A load just after an index's deletion gave one server too few listings](deleted-index-skews-the-next-load.md) | Fixed |
 | [Writes that outran the indexes made searches partial](deletes-make-searches-partial.md) | Fixed |
 | [A deleted index's log was never closed](deletion-races-the-last-round.md) | Fixed |
 | [A drain beside a dead machine was accepted, and never ended](drain-beside-a-dead-machine-never-ends.md) | Fixed |
 | [An earlier reindex stopped a later one](earlier-reindex-stops-a-later-one.md) | Fixed |
+| [An outcome that changed nothing was not judged, and left no stamps](earlier-write-follows-a-404.md) | Fixed |
 | [A change to an index during a failover gave writes a 500](elasticdump-restore-drops-listings.md) | Fixed |
 | [An empty readonly folder fails the status of all snapshots](empty-readonly-folder-fails-status.md) | Fixed |
 | [An export through an alias failed when the alias moved](export-leaves-its-index.md) | Fixed |
@@ -552,14 +652,19 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [The second page was a 404 if only the first asked for facets](facets-end-paging.md) | Fixed |
 | [A first load took words that could be level to 1.45x](first-load-excuses-words.md) | Fixed |
 | [A first load stalls in groups of five](first-load-stalls-in-groups-of-five.md) | Fixed |
+| [Stopping one side of a fork took the other side's leader](fork-step-leaves-no-leader.md) | Fixed |
 | [`load` gives up when one of the routers in `--url` is frozen](frozen-router-in-url.md) | Fixed |
+| [A large definition could not be restored or redefined](full-definition-cannot-be-restored.md) | Fixed |
 | [Disks that filled during a load ended searches](full-disks-break-the-index.md) | Fixed |
 | [Green came and went while groups changed hands](green-comes-and-goes.md) | Fixed |
 | [Health was green while a server was dead](green-with-a-dead-server.md) | Fixed |
+| [A cluster that grew in trios gave each server a neighbour too many](growth-widens-trios.md) | Fixed |
 | [With `--placement hash` a drain never ends](hash-placement-never-drains.md) | Fixed |
+| [Only counts went round cut links](hits-do-not-go-round-cut-links.md) | Fixed |
 | [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Fixed |
 | [An idle router's write was refused for a request that had ended before it began](idle-router-gets-false-429.md) | Fixed |
 | [The official Java client threw on a finished redefinition's task](java-client-cannot-read-redefinition.md) | Fixed |
+| [Cold small servers are slow](k21-cold-small-servers.md) | Fixed |
 | [Writes to one busy id get 429s on starved cores](k22-busy-id-on-small-cores.md) | Fixed |
 | [Starved servers were evicted, and new ones marked down](k23-starved-servers-are-evicted.md) | Fixed |
 | [Smaller stalls](k26-smaller-stalls.md) | Fixed |
@@ -571,15 +676,18 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Rewriting `snapshots.json` ended a restore](key-change-ends-a-restore.md) | Fixed |
 | [Many large pages at once came back short, and named healthy servers](large-pages-name-healthy-servers.md) | Fixed |
 | [The last machine could declare no server lost](last-machine-takes-no-change.md) | Fixed |
+| [Held-up increments stored a listing that a later delete by query matched](late-increments-pass-delete-by-query.md) | Fixed |
 | [A moment that a late log had yet to reach got a 400](late-log-refuses-for-good.md) | Fixed |
 | [A server that split a group late ended a scroll with a 404](late-split-ends-a-scroll.md) | Fixed |
 | [Bulks got 429s for a later request that there had not been](later-request-falsely-seen.md) | Fixed |
 | [After a leader's pause, the later of two edits was refused](later-write-is-refused-as-earlier.md) | Fixed |
 | [`latest` refused a snapshot that no round had followed](latest-refuses-a-fresh-snapshot.md) | Fixed |
 | [A leader that loses large packets evicts its sound followers](leader-without-large-packets.md) | Fixed |
+| [A load took every server far past its memory limit](load-overruns-the-memory-limit.md) | Fixed |
 | [`load` refused the definition that it had created the index from](load-refuses-its-own-word-list.md) | Fixed |
 | [`latest` was refused for a log that was turned on after every server was replaced](log-turned-on-after-new-servers-refuses-latest.md) | Fixed |
 | [A relay took its one frozen server for a general shortage of time](lone-frozen-server-looks-like-strain.md) | Fixed |
+| [A healthy server whose rebuild took over five minutes lost its groups](long-rebuild-is-given-up.md) | Fixed |
 | [The id of a large search's scroll did not fit in a URL](long-scroll-id-in-a-url.md) | Fixed |
 | [A long Spring Data stream ended in a 413](long-stream-ends-in-413.md) | Fixed |
 | [The count of listings dropped by a lost server's share](lost-server-lowers-listing-count.md) | Fixed |
@@ -587,18 +695,23 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A moment during a restore in place is refused for the whole snapshot](moment-during-a-restore-is-refused.md) | Fixed |
 | [Many moments cannot be restored after faults](moments-refused-after-faults.md) | Fixed |
 | [Health was green with a named word at 1.63x](named-word-on-green.md) | Fixed |
+| [Some requests for a name outside a scope were not refused](names-outside-a-scope-get-no-403.md) | Fixed |
 | [A nested facet or sort was refused if one of several indexes lacked the path](nested-facet-over-an-index-without-it.md) | Fixed |
 | [A new `log_interval` lost moments](new-interval-loses-moments.md) | Fixed |
 | [A router that had just started refused to open a point in time](new-router-refuses-a-point-in-time.md) | Fixed |
 | [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
 | [One bulk item made 63 indexes of one name](one-write-makes-64-indexes.md) | Fixed |
+| [Another user's finished scrolls ended a scroll within its five minutes](others-scrolls-end-a-scroll-in-its-grace.md) | Fixed |
 | [Deletes during an outage left a word at 1.84x on green](outage-leaves-words-above-limit.md) | Fixed |
 | [An outage was taken for lag, and every search got a 429](outage-refuses-every-search.md) | Fixed |
 | [A server's overhead grew with servers](overhead-grows.md) | Fixed |
 | [A snapshot that another overtook had no moments](overlapping-snapshots-leave-a-gap.md) | Fixed |
 | [An overload's test judged the queue by one instant](overload-test-samples-one-instant.md) | Fixed |
+| [Two false refusals of a restore that the simulator met](own-snapshot-passes-for-a-copys.md) | Fixed |
+| [Health stayed yellow while a third of the listings could not be searched](paged-out-covers-leave-health-yellow.md) | Fixed |
 | [Paging by score got a 404 although its weights were still kept](pages-end-without-cause.md) | Fixed |
 | [A paused node could still read a request](pause-returns-before-the-freeze.md) | Fixed |
+| [A router that was paused dropped hits, and named healthy servers](paused-router-blames-healthy-servers.md) | Fixed |
 | [Servers that were paused through a restore of the map kept one that differed from the coordinators'](paused-server-forks-its-map.md) | Fixed |
 | [A newly pinned word was above 1.3x on green](pin-is-green-above-limit.md) | Fixed |
 | [`pin --from` took a byte order mark for part of the first word](pin-list-with-a-byte-order-mark.md) | Fixed |
@@ -607,9 +720,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Preliminary searches added up to a false 413](preliminaries-are-charged-again.md) | Fixed |
 | [A date mapping with print_format was refused](print-format-refused.md) | Fixed |
 | [The Python client's `Document.init()` failed when its index existed](python-init-fails-on-existing-index.md) | Fixed |
+| [Searches were told that too many were waiting while servers indexed their listings again](rebuild-is-called-an-overload.md) | Fixed |
 | [`GET /_recovery` gave a 404 while any index was being deleted](recoveries-fail-on-a-deleted-index.md) | Fixed |
 | [While one index was rebuilt, the others refused writes by query](refresh-waits-for-another-index.md) | Fixed |
 | [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |
+| [A router's rehearsal had a lone client's search shed](rehearsal-sheds-a-lone-search.md) | Fixed |
+| [The rule of bounds took a request for another in two places](reindex-ends-at-its-own-clients-write.md) | Fixed |
 | [A relay with few frames waited for a frozen server, seconds after a slow spell](relay-stays-strained.md) | Fixed |
 | [The release archive had broken links, and unpacked where the systemd unit does not look](release-archive.md) | Fixed |
 | [A very slow bulk gives way to a delete that came before it](reload-gives-way-to-its-earlier-delete.md) | Fixed |
@@ -623,10 +739,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A lost server that returned under restored coordinators stood idle](returned-server-is-lost-again.md) | Fixed |
 | [A returning server failed a redefinition for a listing that had been mended](returning-server-fails-a-redefinition.md) | Fixed |
 | [A returning server lowered every cap](returning-server-lowers-every-cap.md) | Fixed |
+| [After accept-rollback, an open scroll waited, and then went on in the new history](rollback-leaves-a-scroll-waiting.md) | Fixed |
 | [A rolling restart ends a scroll that has deferred listings](rolling-restart-ends-a-scroll.md) | Fixed |
 | [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Fixed |
 | [A router's failover had a quiet index shipped again, and its moments refused](router-failover-rescans-a-quiet-index.md) | Fixed |
 | [A router started with a key that is not its certificate's](router-starts-with-a-wrong-key.md) | Fixed |
+| [An AWS variable in a node's environment stopped all backups to S3](s3-obeys-aws-variables.md) | Fixed |
 | [`PUT _mapping` refused an unchanged field in another spelling](same-mapping-refused.md) | Fixed |
 | [A scroll's small facet was refused under writes](scroll-facet-is-refused-under-writes.md) | Fixed |
 | [A scroll under a feed sticks at the page that reaches its total](scroll-last-page-is-too-large.md) | Fixed |
@@ -667,10 +785,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Two servers that restarted together left the cluster yellow for minutes](two-restarts-stay-yellow.md) | Fixed |
 | [When two servers failed under a feed, a search with facets was a 503 and named none](unconfirmed-hits-refuse-the-search.md) | Fixed |
 | [An idle cluster refused most of a bulk of uneven edits](uneven-edits-are-refused.md) | Fixed |
+| [A stop during a fold made the next start take minutes](unfinished-fold-slows-a-start.md) | Fixed |
+| [Under a unit's memory limit, a server's heap could grow past the whole limit](unit-limit-does-not-size-the-heap.md) | Fixed |
 | [A test of unread responses raced its own cutoff](unread-response-test-races-its-cutoff.md) | Fixed |
 | [A write by query got new listings refused that it did not match](unrelated-query-refuses-new-listings.md) | Fixed |
 | [`up --secure` failed once the user `admin` was removed](up-needs-the-first-admin.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
 | [`up` failed after three minutes because of a stuck word](up-waits-for-a-stuck-word.md) | Fixed |
+| [`bin/try-upgrade` counted searches of a stopped router as failures](upgrade-failures-are-the-stopped-router.md) | Fixed |
+| [`verify` stopped checking superseded writes after one lost reply](verify-excuses-after-a-lost-reply.md) | Fixed |
 | [A write during a redefinition altered the new field](write-alters-a-redefined-field.md) | Fixed |
 | [A write passed the `dynamic: strict` that its index was changing to](write-passes-a-new-strictness.md) | Fixed |

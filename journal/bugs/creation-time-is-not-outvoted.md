@@ -1,7 +1,7 @@
 # A router's wrong clock dated a new index
 
 Status: fixed
-Kind: false refusal
+Kind: other promise
 
 **Found by** a tester of backups. A router's clock is 30 s slow. An index is deleted, and the next write creates it again. A restore to 3 s before the deletion was refused, because "another index had its name".
 

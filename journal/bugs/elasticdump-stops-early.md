@@ -1,7 +1,7 @@
 # elasticdump's backup of a live index lacked untouched listings
 
 Status: fixed
-Kind: loss
+Kind: lost data
 
 **Found by** a tester of clients.
 

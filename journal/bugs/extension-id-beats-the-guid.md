@@ -1,7 +1,7 @@
 # load took company:id for a listing's id before its guid
 
 Status: fixed
-Kind: loss
+Kind: lost data
 
 **Found by** a tester, on real processes.
 

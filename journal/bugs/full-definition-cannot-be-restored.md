@@ -1,7 +1,7 @@
 # A large definition could not be restored or redefined
 
 Status: fixed
-Kind: false refusal
+Kind: other promise
 
 **Found by** a tester of the operator's tools.
 

@@ -1,7 +1,7 @@
 # A snapshot of 20M listings finished no group in 19 minutes
 
 Status: fixed
-Kind: stall
+Kind: crash or hang
 
 **Found by** a tester of the limits, with listings of 130 bytes, beside searches on a busy machine. The other two causes were found by reading.
 

@@ -1,7 +1,7 @@
 # A mended link delivered `declare-lost` to the coordinators that it was about
 
 Status: fixed
-Kind: outage
+Kind: crash or hang
 
 **Found by** the first test that takes writes on both sides of a real cut.
 

@@ -1,7 +1,7 @@
 # load replaced listings that differed only in a field of _source.excludes
 
 Status: fixed
-Kind: loss
+Kind: lost data
 
 **Found by** a tester, on real processes.
 

@@ -1,7 +1,7 @@
 # load cut a MySQL dump at each carriage return
 
 Status: fixed
-Kind: loss
+Kind: lost data
 
 **Found by** a tester, on real processes.
 

@@ -1,7 +1,7 @@
 # A null filter made an alias of every listing
 
 Status: fixed
-Kind: loss
+Kind: lost data
 
 **Found by** a tester of the fixes to deletes by query.
 

@@ -1,7 +1,7 @@
 # A null list of ids let a delete by query take every listing
 
 Status: fixed
-Kind: loss
+Kind: lost data
 
 **Found by** a tester of clients.
 

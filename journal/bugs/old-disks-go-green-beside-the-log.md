@@ -1,7 +1,7 @@
 # A cluster whose disks were older than its shipped log stayed green
 
 Status: fixed
-Kind: loss
+Kind: lost data
 
 **Found by** a tester, on real processes.
 

@@ -1,7 +1,7 @@
 # One listing failed every restore of its index
 
 Status: fixed
-Kind: loss
+Kind: lost data
 
 **Found by** a tester of the operator's tools, in two ways.
 

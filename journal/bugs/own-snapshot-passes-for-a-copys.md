@@ -1,7 +1,7 @@
 # Two false refusals of a restore that the simulator met
 
 Status: fixed
-Kind: false refusal
+Kind: other promise
 
 **Found by** `SnapshotSimulationTest`, when another change shifted its seeds' timing.
 

@@ -1,7 +1,7 @@
 # A scoped user's update dropped the empty elements of arrays that it did not touch
 
 Status: fixed
-Kind: loss
+Kind: lost data
 
 **Found by** a tester who compared a scoped user's updates with an admin's.
 

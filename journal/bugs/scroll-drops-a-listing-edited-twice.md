@@ -1,7 +1,7 @@
 # A scroll or point in time left out a listing that was edited twice as it opened
 
 Status: fixed
-Kind: loss
+Kind: lost data
 
 **Found by** a tester, on real processes.
 
