@@ -23,13 +23,13 @@ Spring Data with both of its clients, Hibernate Search and the JavaScript client
 |---|---|---|
 | Supersede only if the order is proven | To apply, the other must be at most 10 ms later. Two bounds of 8 ms each leave a gap between those, by arithmetic. | A plain write may also go before one within the window, if it came before that was logged. |
 | Drift and slow links widen the window only for applying | On full cores, 5 of 5,300 racing indexes got a 429, after waits of 50 ms to 1.4 s. | They widen it for both. |
-| No fields at all | An update beside a counter loses its first race, so its retry is always late. | An update names its top-level fields, and passes those that it commutes with. It is never dropped. |
+| No fields at all | Not run. An update beside a counter loses its first race, and its retry is then late. | An update names its top-level fields, and passes those that it commutes with. It is never dropped. |
 | A request that starts again keeps its date, and nothing else | [A counter starves it.](bugs/counter-starves-scoped-writes.md) | It keeps its place. |
 | Every write waits behind such a place | Of indexes and updates that raced, 27% got a 429. | Plain writes do not wait. |
 | Ask again for a vague date only before a refusal | A write that is logged with a vague date can supersede nothing. | An attempt that is vague by over 10 ms is dated again first. |
 | Sort the waiting edits of an id by the middle of their bounds | 1,868 of 3,000 edits through 200 routers got versions of their own. | By their latest times, 2,200 do. |
 
-The code did not shrink: the node has about 250 lines more. Polling, the stamps of 404s and the places of retries outweigh the superseding of updates and the second read.
+The code did not shrink: the node has about 330 lines more. Polling, the stamps of 404s and the places of retries outweigh the superseding of updates and the second read.
 
 ## Measurements
 

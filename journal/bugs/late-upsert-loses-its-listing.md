@@ -9,7 +9,7 @@ Kind: lost data
 
 **Cause.** Each was a hole in the tables of which update may pass or replace which. A condition counted only for its update's own fields, and a script was an addition by its text alone.
 
-**Fix.** No update is superseded, wholly or in part. One passes another only if they commute. A condition, a filter, a creation or a failure concerns every field, and an addition is one only once it has run on numbers.
+**Fix.** No update is superseded, wholly or in part. One passes another only if they commute. A condition, a creation or a failure concerns every field, and an addition is one only once it has run on numbers.
 
 **Test.** `OrderOfArrivalTest.norDoesALaterWriteDecideAnEarlierOutcome` and `anUpdatePassesOnlyThoseThatItCommutesWith`.
 

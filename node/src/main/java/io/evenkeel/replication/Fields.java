@@ -5,6 +5,7 @@ import io.evenkeel.wire.Since;
 import io.evenkeel.wire.Tag;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param family {@link #ADDS} if it has only added to numbers
  * @param digest equal for equal updates, or null if it has a condition
  * @param created whether its leader has logged it as creating the listing
+ * @param guards as {@code paths}, those that its user's filter reads
  */
 public record Fields(
     long[] paths,
@@ -23,7 +25,8 @@ public record Fields(
     Upsert upsert,
     long family,
     @Since(Asked.LEVEL) @Nullable Long digest,
-    @Since(Asked.LEVEL) Boolean created) {
+    @Since(Asked.LEVEL) Boolean created,
+    long @Since(Asked.LEVEL) [] guards) {
   /** What the update would create if there were no listing. Only one answer matters. */
   public enum Upsert {
     NOTHING,
@@ -33,30 +36,37 @@ public record Fields(
   }
 
   private static final long ADDS = 1;
+  private static final long[] NONE = {};
 
   /** The path that stands for every field, and for whether there is a listing. */
   private static final long ALL = -1;
 
   public Fields {
     created = Boolean.TRUE.equals(created);
+    guards = Objects.requireNonNullElse(guards, NONE);
   }
 
   /** Those of an update that concerns these keys of the listing, or with null all of it. */
   public static Fields of(@Nullable Collection<String> keys, boolean adds, @Nullable Long digest) {
-    long[] paths =
-        keys == null
-            ? new long[] {ALL}
-            : keys.stream().mapToLong(Fields::pathOf).sorted().toArray();
-    return new Fields(paths, false, Upsert.NOTHING, adds ? ADDS : 0, digest, false);
+    long[] paths = keys == null ? new long[] {ALL} : pathsOf(keys);
+    return new Fields(paths, false, Upsert.NOTHING, adds ? ADDS : 0, digest, false, NONE);
   }
 
   /** The same for an update that would create a listing of just these fields. */
   public Fields asUpsert() {
-    return new Fields(paths, false, Upsert.THE_SAME, family, digest, created);
+    return new Fields(paths, false, Upsert.THE_SAME, family, digest, created, guards);
+  }
+
+  public Fields guardedBy(Collection<String> keys) {
+    return new Fields(paths, false, upsert, family, digest, created, pathsOf(keys));
+  }
+
+  private static long[] pathsOf(Collection<String> keys) {
+    return keys.stream().mapToLong(Fields::pathOf).sorted().toArray();
   }
 
   public Fields creating() {
-    return new Fields(paths, false, upsert, 0, digest, true);
+    return new Fields(paths, false, upsert, 0, digest, true, guards);
   }
 
   /** A key with dots lies within the field that it begins with. */
@@ -66,30 +76,43 @@ public record Fields(
   }
 
   public boolean commutesWith(Fields other) {
+    if (isSame(other)) {
+      return true;
+    }
     boolean eitherMayCreate = upsert == Upsert.THE_SAME && other.upsert == Upsert.THE_SAME;
-    return isLike(other)
-        || ((eitherMayCreate || !(created || other.created))
-            && !has(ALL)
-            && !other.has(ALL)
-            && Arrays.stream(paths).noneMatch(path -> other.has(path) || other.has(path ^ 1)));
+    return (eitherMayCreate || !(created || other.created))
+        && !meets(other.guards)
+        && !other.meets(guards)
+        && (bothAdd(other) || !(has(ALL) || other.has(ALL) || meets(other.paths)));
+  }
+
+  /** A router of feature level 17 names an object by the even number below its hash. */
+  private boolean meets(long[] others) {
+    return Arrays.stream(others).anyMatch(path -> has(ALL) || has(path) || has(path ^ 1));
   }
 
   /** Whether an update that commutes with this one commutes with the other too. */
   public boolean standsFor(Fields other) {
-    return isLike(other) && includes(other) && (created || !other.created);
+    return (isSame(other) || bothAdd(other))
+        && includes(other)
+        && Arrays.equals(guards, other.guards)
+        && (created || !other.created);
   }
 
   boolean includes(Fields other) {
     return has(ALL) || Arrays.stream(other.paths).allMatch(this::has);
   }
 
-  private boolean isLike(Fields other) {
-    return (family == ADDS && other.family == ADDS)
-        || (digest != null && digest.equals(other.digest));
+  private boolean bothAdd(Fields other) {
+    return family == ADDS && other.family == ADDS;
+  }
+
+  private boolean isSame(Fields other) {
+    return digest != null && digest.equals(other.digest);
   }
 
   public long bytes() {
-    return (long) Long.BYTES * paths.length;
+    return (long) Long.BYTES * (paths.length + guards.length);
   }
 
   private boolean has(long path) {

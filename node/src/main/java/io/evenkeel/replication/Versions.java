@@ -26,12 +26,15 @@ public final class Versions {
     }
     return switch (op.condition()) {
       case Condition.None _ -> canRise(stored);
-      case Condition.IfSeqNo version -> isAt(version, stored);
+      case Condition.IfSeqNo version -> isAt(version, stored) && canRise(stored);
       case Condition.Unchanged(Condition.IfSeqNo version) ->
           version.equals(WriteOp.NO_LISTING) ? !exists(stored) : isAt(version, stored);
       case Condition.NoIndex _ -> false;
       case Condition.Untouched(Condition.IfSeqNo version, Stamps stamps) ->
-          stored != null && stored.stamps().equals(stamps) && isAt(version, stored);
+          stored != null
+              && stored.stamps().equals(stamps)
+              && isAt(version, stored)
+              && canRise(stored);
       case Condition.External(long version, boolean orEqual) ->
           stored == null || version > stored.version() || (orEqual && version == stored.version());
       case Condition.Exported(long version) ->
@@ -54,8 +57,7 @@ public final class Versions {
     return stored != null
         && !stored.deleted()
         && stored.seqNo() == version.seqNo()
-        && stored.term() == version.term()
-        && canRise(stored);
+        && stored.term() == version.term();
   }
 
   /**

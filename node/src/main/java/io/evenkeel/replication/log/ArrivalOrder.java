@@ -30,7 +30,9 @@ record ArrivalOrder(Dates dates, LaterDeletes deletes) {
       return Verdict.IN_TIME;
     }
     Asked asked = dates.asked(request);
-    if (mayFollow(request, asked, op.fields(), footprint) && deletes.spare(op, asked)) {
+    // A later delete is tested on what the write stores, which must then owe nothing to later ones.
+    Fields fields = deletes.precede(asked) ? op.fields() : null;
+    if (mayFollow(request, asked, fields, footprint) && deletes.spare(op, asked)) {
       return Verdict.IN_TIME;
     }
     // It cannot be put before a write that it is known to follow.

@@ -83,6 +83,11 @@ final class LaterDeletes {
     return deletes.isEmpty();
   }
 
+  /** Whether a request is in time for them all, whatever they match. */
+  boolean precede(Asked asked) {
+    return deletes.isEmpty() || deletes.stream().allMatch(each -> asked.mayFollow(each.asked));
+  }
+
   /** Whether the write is in time for all that may match it. */
   boolean spare(WriteOp op, Asked asked) {
     if (op.condition() instanceof Condition.NoIndex missing) {

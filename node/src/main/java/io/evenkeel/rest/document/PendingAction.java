@@ -255,20 +255,17 @@ final class PendingAction {
     withUpdate(base == null ? 0 : base.length, changes -> baseOn(stored, changes));
   }
 
-  /** Notes the keys that an update concerns. A condition or a filter rests on all of them. */
+  /** Notes the keys that an update concerns. A condition rests on all of them. */
   private void concerns(@Nullable Collection<String> keys, boolean adds) {
     if (!(action.condition() instanceof Condition.None)) {
       fields = Fields.of(null, false, null);
       return;
     }
-    boolean filtered = fenced != null && fenced.fence().hasFilter();
+
     byte[] body = action.body().toArray();
     String context = action.options() + (fenced == null ? "" : fenced.fence().scope().user());
-    fields =
-        Fields.of(
-            filtered ? null : keys,
-            adds && (!filtered || rerun != null),
-            Hashes.of(body, 0, body.length) ^ Hashes.of(context));
+    Fields own = Fields.of(keys, adds, Hashes.of(body, 0, body.length) ^ Hashes.of(context));
+    fields = fenced == null ? own : own.guardedBy(fenced.fence().filtersOn());
   }
 
   private void baseOn(ReadResult stored, Update changes) {

@@ -87,6 +87,7 @@ public final class Fence {
   private final Hiding hiding;
   private final InstantSource clock;
   private volatile @Nullable ScopeFilter parsed;
+  private volatile @Nullable List<String> filtersOn;
   private volatile boolean warned;
 
   /** Takes the index as an admin sees it, and the filter that the user has there. */
@@ -262,6 +263,30 @@ public final class Fence {
         && !field.ignoreMalformed()
         && !hiding.covers(path)
         && !FieldsRead.by(List.of(filter())).test(path);
+  }
+
+  /** The top-level fields whose values can bear on whether a listing is the user's. */
+  public List<String> filtersOn() {
+    List<String> known = filtersOn;
+    if (known == null) {
+      FieldsRead read = FieldsRead.by(List.of(filter()));
+      known =
+          whole.schema().leaves().stream()
+              .filter(
+                  leaf ->
+                      read.test("_ignored")
+                          || read.test(topOf(leaf.path()))
+                          || leaf.copyTo().stream().map(Fence::topOf).anyMatch(read))
+              .map(leaf -> topOf(leaf.path()))
+              .distinct()
+              .toList();
+      filtersOn = known;
+    }
+    return known;
+  }
+
+  private static String topOf(String path) {
+    return path.split("\\.", 2)[0];
   }
 
   /** Whether the filter leaves room for some listing of that id. */

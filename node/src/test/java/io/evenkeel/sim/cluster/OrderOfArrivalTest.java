@@ -90,6 +90,45 @@ class OrderOfArrivalTest extends TwoEmployers {
   }
 
   @Test
+  void norDoesAnUpdateSlipPastOneWithALaterUpdatesFields() {
+    playWithAds(
+        () ->
+            assertRefused(
+                merge("1", "'n': 1"),
+                "POST /ads/_delete_by_query?q=n:1%20AND%20small:0",
+                merge("1", "'small': 1")));
+  }
+
+  @Test
+  void aNoopNeedsNoRoomForAnotherVersion() {
+    playWithAds(
+        () -> {
+          ok(LOCAL, PUT + "2?version_type=external&version=" + Long.MAX_VALUE + " {'n': 1}");
+
+          assertThat(ok(LOCAL, merge("2", "'n': 1")).path("result").asText()).isEqualTo("noop");
+        });
+  }
+
+  @Test
+  void aScopedUsersUpdateIsPassedUnlessItsFilterReadsTheField() {
+    play(
+        () -> {
+          String update = "POST /mixed/_update/a1";
+          Runnable scoped =
+              () -> {
+                String add = update + "?_source=true {'script': 'ctx._source.pay.shown += 2'}";
+                assertThat(send(1, ACME, add).get().status()).isEqualTo(200);
+              };
+
+          assertThat(heldUp(update + " {'script': 'ctx._source.pay.shown++'}", scoped).status())
+              .isEqualTo(200);
+          assertThat(heldUp(update + " {'doc': {'city': 'new'}}", scoped).status()).isEqualTo(200);
+          assertThat(heldUp(update + " {'doc': {'employer': 'birch'}}", scoped).status())
+              .isEqualTo(429);
+        });
+  }
+
+  @Test
   void aBulksAdditionsFailOrSucceedAsOneAfterAnother() {
     playWithAds(
         () -> {
