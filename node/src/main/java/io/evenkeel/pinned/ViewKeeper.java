@@ -85,13 +85,7 @@ final class ViewKeeper {
     backfill = new Backfill(self, loop, calls, maps, store);
     sweeper = new Sweeper(loop, store.pinned);
     calls.serve(OpenView.class, loop, this::open);
-    calls.serve(
-        UseView.class,
-        loop,
-        ask -> {
-          use(ask.indexId(), ask.view());
-          return completedFuture(true);
-        });
+    calls.serve(UseView.class, loop, this::keep);
     calls.serve(CloseViews.class, loop, ask -> completedFuture(close(ask)));
     calls.serve(CloseViewsOf.class, loop, ask -> completedFuture(close(ask)));
     calls.serve(ViewsInUse.class, loop, told -> completedFuture(hear(told)));
@@ -128,6 +122,11 @@ final class ViewKeeper {
       }
     }
     return new ViewOpened(copies, false);
+  }
+
+  private CompletableFuture<Boolean> keep(UseView ask) {
+    use(ask.indexId(), ask.view());
+    return store.hasNoRoom() ? completedFuture(true) : store.sync().thenApplyAsync(_ -> true, loop);
   }
 
   /** Throws a 429 if the view would be one too many for its user. */

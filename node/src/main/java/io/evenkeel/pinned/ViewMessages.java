@@ -29,7 +29,7 @@ final class ViewMessages {
   /** A copy of that depth has kept what was replaced from one sequence number up to the next. */
   record Holding(int group, int depth, long from, long nextSeqNo) {}
 
-  /** Counts as a search of the view. */
+  /** Counts as a search of the view. The reply comes once the pins are durable. */
   @Since(PinnedView.LEVEL)
   record UseView(long indexId, PinnedView view) implements NodeRequest<Boolean> {}
 

@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
@@ -56,21 +58,30 @@ public record Views(
   public record Opened<T>(PinnedView view, T first) {}
 
   /**
-   * Opens a view, runs its first search, and seals it. It is kept for its grace only, until it is
-   * {@linkplain #keep kept} for longer.
+   * Opens a view, runs its first search, and seals it.
+   *
+   * @param keepMillis says from that search's result for how long to keep the view. It is empty if
+   *     no other search will follow
    */
   public <T> Opened<T> open(
       IndexInfo index,
       String user,
       boolean pointInTime,
       Function<PinnedView, T> search,
+      Function<T, OptionalLong> keepMillis,
       Permit client) {
     var open = new OpenView(ViewIds.draw(user, pointInTime), index.id());
     try {
       Checkpoint start = patiently(() -> start(open, index), client);
       T first = search(() -> search.apply(new PinnedView(open.view(), start, null, 0, 0)), client);
       Checkpoint seal = patiently(() -> seal(open, start), client);
-      return new Opened<>(new PinnedView(open.view(), start, seal, 0, 0), first);
+      var view = new PinnedView(open.view(), start, seal, 0, 0);
+      keepMillis
+          .apply(first)
+          .ifPresentOrElse(
+              millis -> patiently(() -> keep(index.id(), view.keptFor(millis)), client),
+              () -> release(index.id(), view));
+      return new Opened<>(view, first);
     } catch (RuntimeException e) {
       var _ = tellAll(new CloseViews(List.of(open.view()), pointInTime), _ -> true);
       // No client has had a page, so a view that is lost costs it only another try.
@@ -80,10 +91,10 @@ public record Views(
     }
   }
 
-  private Checkpoint patiently(Supplier<Optional<Checkpoint>> attempt, Permit client) {
+  private <T> T patiently(Supplier<Optional<T>> attempt, Permit client) {
     long deadlineNanos = loop.nowNanos() + ViewTiming.PATIENCE.toNanos();
     while (true) {
-      Optional<Checkpoint> found = attempt.get();
+      Optional<T> found = attempt.get();
       if (found.isPresent() || loop.nowNanos() - deadlineNanos >= 0) {
         return found.orElseThrow(Views::unopened);
       }
@@ -115,6 +126,29 @@ public record Views(
         (group, copy) -> next[group] = Math.max(next[group], copy.nextSeqNo()));
     return Optional.of(new Checkpoint(start.founded(), next))
         .filter(_ -> isHeld(replies, start.ranges(), _ -> Long.MAX_VALUE, 1));
+  }
+
+  /**
+   * Has a member of each group store the span and the keep-alive. A pin without them is told to no
+   * peer and lasts only for its grace, and the client's next search may be far off.
+   */
+  private Optional<PinnedView> keep(long indexId, PinnedView view) {
+    Set<Integer> told =
+        tellAll(new UseView(indexId, view), some -> areMembers(some.keySet(), 2)).join().keySet();
+    return Optional.of(view).filter(_ -> areMembers(told, 1));
+  }
+
+  /** Whether the servers include that many of each group's members in sync, or all of them. */
+  private boolean areMembers(Set<Integer> servers, int members) {
+    return maps.current().groups().stream()
+        .allMatch(
+            group ->
+                group.inSyncServers().stream().filter(servers::contains).count()
+                    >= atMost(members, group));
+  }
+
+  private static int atMost(int members, Group group) {
+    return Math.clamp(group.inSync().size(), 1, members);
   }
 
   private Map<Integer, ViewOpened> pin(OpenView open) {
@@ -152,7 +186,7 @@ public record Views(
     return IntStream.range(0, ranges.count())
         .allMatch(
             group ->
-                held[group] >= Math.clamp(map.group(group).inSync().size(), 1, members)
+                held[group] >= atMost(members, map.group(group))
                     || isFull(map.group(group), replies));
   }
 
@@ -248,9 +282,9 @@ public record Views(
     client.require();
   }
 
-  /** Tells the servers for how long to keep a view, as a search of it does. It does not block. */
-  public void keep(long indexId, PinnedView view) {
-    var _ = tellAll(new UseView(indexId, view), _ -> true);
+  /** Leaves a view only its grace, which is enough for a retry. It does not block. */
+  public void release(long indexId, PinnedView view) {
+    var _ = tellAll(new UseView(indexId, view.keptFor(0)), _ -> true);
   }
 
   /**

@@ -53,12 +53,17 @@ record PinnedCursor(
   SearchResult first() {
     noteHistory(map(), state);
     Views.Opened<SearchResult> opened =
-        views().open(matches.index().info(), user.name(), false, this::search, client);
-    PinnedView view = opened.view();
-    write(view, keeper, state);
-    state.put("left", opened.first().merged().total());
-    views().keep(matches.index().id(), view.keptFor(pass(opened.first()) ? keepMillis() : 0));
+        views()
+            .open(
+                matches.index().info(), user.name(), false, this::search, this::passFirst, client);
+    write(opened.view(), keeper, state);
     return opened.first();
+  }
+
+  /** Moves past the first page, and gives the view's keep-alive if more hits may follow. */
+  private OptionalLong passFirst(SearchResult page) {
+    state.put("left", page.merged().total());
+    return pass(page) ? OptionalLong.of(keepMillis()) : OptionalLong.empty();
   }
 
   /** Only the last page is short. */
@@ -70,7 +75,7 @@ record PinnedCursor(
     PinnedView view = user.using(read(state, keeper, state.path("turn").asLong(), keepMillis()));
     SearchResult page = views().search(() -> search(view), client);
     if (!pass(page) && user.controls(view.id())) {
-      views().keep(matches.index().id(), view.keptFor(0)); // Its grace is enough for a retry.
+      views().release(matches.index().id(), view);
     }
     return page;
   }

@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -86,9 +87,14 @@ public record PointsInTime(Searcher searcher) {
     PinnedCursor.noteHistory(searcher.coordination().map(), place);
     PinnedView view =
         views()
-            .open(index.info(), request.caller().user(), true, _ -> true, request.permit())
+            .open(
+                index.info(),
+                request.caller().user(),
+                true,
+                _ -> true,
+                _ -> OptionalLong.of(keepMillis),
+                request.permit())
             .view();
-    views().keep(index.id(), view.keptFor(keepMillis));
     PinnedCursor.write(view, scrolls().ids(), place);
     long nowMillis = searcher.clock().millis();
     var id =

@@ -59,6 +59,61 @@ class PinnedViewsTest {
         });
   }
 
+  /** The others learn of the view only from a pin that has its span. */
+  @Test
+  void aPowerLossAsAViewOpensOnOneServerLeavesItToTheOthers() {
+    play(
+        () -> {
+          ServerProcess alone = run.cluster.servers.getFirst();
+          List<ServerProcess> others = run.cluster.servers.subList(1, 3);
+          others.forEach(ServerProcess::kill);
+          run.pass(5);
+          JsonNode pit = openPointInTime();
+          alone.cutPower();
+          run.cluster.servers.forEach(ServerProcess::start);
+          rest();
+          edit();
+          alone.kill();
+          alone.disk = new MemoryDisk();
+          alone.start();
+          rest();
+
+          assertThat(readWhole(pit)).isEqualTo(ALL);
+        });
+  }
+
+  @Test
+  void aViewLastsItsKeepAliveThoughTheFirstWordOfThatIsLost() {
+    play(
+        () -> {
+          JsonNode pit = withUsesLost(this::openPointInTime);
+          JsonNode first = withUsesLost(() -> begin("1h"));
+          edit();
+          run.pass(GRACE_SECONDS + 30);
+
+          assertThat(readOn(first)).isEqualTo(ALL);
+          assertThat(readWhole(pit)).isEqualTo(ALL);
+        });
+  }
+
+  private JsonNode withUsesLost(Supplier<JsonNode> opening) {
+    long untilNanos = run.world.nowNanos() + Duration.ofSeconds(1).toNanos();
+    run.world.filter(
+        (_, _, message) -> run.world.nowNanos() < untilNanos && isNamed("UseView", message));
+    return opening.get();
+  }
+
+  private JsonNode openPointInTime() {
+    return run.ok("POST", "/ads/_search/point_in_time?keep_alive=1h", "");
+  }
+
+  private List<Integer> readWhole(JsonNode pit) {
+    String body = "{'pit': {'id': %s}, 'size': %d}".formatted(pit.get("pit_id"), LISTINGS);
+    return run.ok("POST", "/_search?sort=pay", body).findValues("_id").stream()
+        .map(JsonNode::asInt)
+        .toList();
+  }
+
   @Test
   void aScrollOutlivesSplitsAndEveryServerThatSawItBegin() {
     play(
@@ -114,7 +169,7 @@ class PinnedViewsTest {
         () -> {
           padding = " ".repeat(100_000);
           edit();
-          JsonNode pit = run.ok("POST", "/ads/_search/point_in_time?keep_alive=1h", "");
+          JsonNode pit = openPointInTime();
           padding = "";
           edit();
           splitAndReplaceEveryServer();
