@@ -11,4 +11,6 @@ Kind: wrong answer
 
 **Fix.** The keepers note which of the two came first, and the other gets a 409. `PointsInTimeTest.norIsTheFirstFilledFromAPageThatHasBeenRead`.
 
+**Cost.** A client that has read a later page, and goes back to a first page that has lost a listing, gets that 409 too. 0.3.0 gave it a short page.
+
 **Open.** The note is only in memory. If every keeper and the router restart between the two pages, the second repeats listings, though it skips none. The note belongs with the view, which is stored. `PointsInTimeTest.norOnceEveryNodeHasRestarted`.

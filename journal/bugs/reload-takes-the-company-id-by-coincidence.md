@@ -9,6 +9,6 @@ Kind: lost data
 
 **Cause.** One listing whose id equalled that field counted as proof that the index had its ids from there.
 
-**Fix.** It counts only if its id is not also its `guid`.
+**Fix.** It counts only if it has a `guid`, and that is not its id. A second tester found the first half missing, with another file's `id` column in the index.
 
-**Test.** `FeedsIT.aGuidThatHappensToBeItsEmployersIdChangesNothing`.
+**Test.** `FeedsIT.aGuidThatHappensToBeItsEmployersIdChangesNothing` and `norDoesAnotherFileWhoseIdsHaveThatName`.

@@ -74,7 +74,8 @@ class RotationIT {
         awaitStatus(first, 200);
         assertThat(first.send(Request.delete("/jobs/_doc/0")).status()).isEqualTo(403);
         Launcher.succeed("user", "rotate", "ada", "--dir", dir);
-        try (ClusterClient second = as("ada", cluster)) {
+        try (ClusterClient second = as("ada", cluster);
+            ClusterClient admin = as("admin", cluster)) {
           awaitStatus(second, 200);
           first.send(Request.get("/")).orThrow();
           Launcher.succeed("user", "retire", "ada", "--dir", dir);
@@ -82,14 +83,12 @@ class RotationIT {
           second.send(Request.get("/")).orThrow();
           Request open = Request.post("/jobs/_search/point_in_time?keep_alive=1d");
           String pit = second.send(open).orThrow().json().path("pit_id").asText();
-          String inPit = "{\"pit\": {\"id\": \"%s\"}}".formatted(pit);
-          cluster.send("POST", "/_search", inPit).orThrow();
+          Request inPit =
+              Request.of("POST", "/_search", "{\"pit\": {\"id\": \"%s\"}}".formatted(pit));
+          admin.send(inPit).orThrow();
           Launcher.succeed("user", "remove", "ada", "--dir", dir);
           awaitStatus(second, 401);
-          assertThat(
-                  Wait.until(
-                      Duration.ofSeconds(30),
-                      () -> cluster.send("POST", "/_search", inPit).status() == 404))
+          assertThat(Wait.until(Duration.ofSeconds(30), () -> admin.send(inPit).status() == 404))
               .as("a removed user's point in time ends")
               .isTrue();
         }

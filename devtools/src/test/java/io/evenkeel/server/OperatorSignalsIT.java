@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.net.FreeAddresses;
 import io.evenkeel.runtime.Wait;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
@@ -73,6 +74,28 @@ class OperatorSignalsIT {
       cluster.local().node("server-3").resume();
       assertThat(Wait.until(LONG, () -> servers(cluster).size() == 4)).isTrue();
       cluster.local().awaitRecovery(LONG);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "drain-of-an-absent-server-is-forgotten", failsAt = "it is back")
+  void aServerThatWasDrainedWhileFrozenStaysOut() {
+    try (TestCluster cluster = TestCluster.start(4, 1)) {
+      cluster.local().node("server-3").pause();
+      assertThat(Wait.until(LONG, () -> health(cluster).toString().contains("Down: server-3")))
+          .isTrue();
+      assertThat(Wait.until(LONG, () -> cluster.send("POST", "/_evenkeel/drain/server-3", "").ok()))
+          .isTrue();
+      // As the end of its retirement would, but sooner.
+      assertThat(Wait.until(LONG, () -> cluster.send("POST", "/_evenkeel/lost/server-3", "").ok()))
+          .isTrue();
+      assertThat(Wait.until(LONG, () -> servers(cluster).size() == 3)).isTrue();
+
+      cluster.local().node("server-3").resume();
+
+      assertThat(Wait.until(Duration.ofSeconds(30), () -> servers(cluster).size() == 4))
+          .as("it is back")
+          .isFalse();
     }
   }
 

@@ -59,8 +59,11 @@ public final class WriteErrors {
     return new WriteResult.Failed(503, UNAVAILABLE, reason);
   }
 
+  /** Whether its group could not take it. */
   public static boolean isUnavailable(WriteResult result) {
-    return result instanceof WriteResult.Failed failed && failed.type().equals(UNAVAILABLE);
+    return result instanceof WriteResult.Failed failed
+        && failed.type().equals(UNAVAILABLE)
+        && !result.equals(unwanted());
   }
 
   /** Its permit has ended. */

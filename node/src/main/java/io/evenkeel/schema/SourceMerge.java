@@ -92,7 +92,10 @@ public final class SourceMerge {
       String whole = path.substring(0, dot);
       if (schema.field(whole) != null) {
         stored.getOrDefault(whole, List.of()).stream()
-            .filter(slot -> !slot.value().isObject())
+            .filter(
+                slot ->
+                    !slot.value().isObject()
+                        && slot.value().valueStream().noneMatch(JsonNode::isObject))
             .forEach(Slot::remove);
       }
     }

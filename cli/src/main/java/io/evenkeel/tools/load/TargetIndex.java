@@ -119,10 +119,7 @@ record TargetIndex(ClusterClient client, String name) {
     }
   }
 
-  /**
-   * Whether some of the first listings that have the field got their ids from it, and not from the
-   * other.
-   */
+  /** Whether some of the first listings that have both fields got their ids from the first. */
   boolean hasIdsFrom(String field, String other) {
     Map<String, ?> exists = Map.of("exists", Map.of("field", field));
     Map<String, ?> any =
@@ -133,7 +130,8 @@ record TargetIndex(ClusterClient client, String name) {
     return JsonRows.parse(new Retry().send(client, request).orThrow().body())
         .at("/hits/hits")
         .valueStream()
-        .anyMatch(hit -> hasIdIn(hit, field) && !hasIdIn(hit, other));
+        .anyMatch(
+            hit -> hasIdIn(hit, field) && hit.path("_source").has(other) && !hasIdIn(hit, other));
   }
 
   private static boolean hasIdIn(JsonNode hit, String field) {

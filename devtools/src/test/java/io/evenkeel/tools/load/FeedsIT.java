@@ -517,6 +517,16 @@ class FeedsIT {
     assertThat(ids()).containsExactlyInAnyOrder("1", "2", "3", "4");
   }
 
+  @Test
+  void norDoesAnotherFileWhoseIdsHaveThatName() throws Exception {
+    load(rss("a1", "900", "a2", "901"));
+    load("id,title\n7,Vet\n8,Cook\n");
+
+    load(rss("a1", "900", "a2", "901"));
+
+    assertThat(ids()).containsExactlyInAnyOrder("a1", "a2", "7", "8");
+  }
+
   /** Takes each item's guid, and then its employer's id. */
   private static String rss(String... ids) {
     String item = "<item><guid>%s</guid><title>Cook</title><company:id>%s</company:id></item>";

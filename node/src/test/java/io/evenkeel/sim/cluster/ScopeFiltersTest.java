@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Scope;
+import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -117,8 +118,32 @@ class ScopeFiltersTest extends TwoEmployers {
           }
           assertThat(ids).containsExactly("a", "d", "e");
           String byFrom =
-              "POST /_search {'pit': {'id': '%s'}, 'sort': '_id', 'from': 2, 'size': 2}";
-          assertThat(send(0, site, byFrom.formatted(pit)).get().status()).isEqualTo(409);
+              "POST /_search {'pit': {'id': '%s'}, 'sort': '_id', 'from': 2, 'size': 2}"
+                  .formatted(pit);
+          assertThat(send(0, site, byFrom).get().status()).isEqualTo(409);
+        });
+  }
+
+  @Test
+  @KnownBug(value = "renewed-listing-leaves-a-scroll-under-now", failsAt = "the second page")
+  void aListingThatIsPostedAgainStaysInAScroll() {
+    Caller site = user("{'range': {'published': {'lte': 'now'}}}", List.of(), "copy");
+    play(
+        () -> {
+          ok(Caller.LOCAL, "PUT /copy/_doc/a {'published': '1971-01-01'}");
+          ok(Caller.LOCAL, "PUT /copy/_doc/b?refresh=true {'published': '1971-01-01'}");
+          JsonNode first = ok(site, "GET /copy/_search?scroll=5m&size=1&sort=_id");
+          run.pass(10);
+          long justNow = run.cluster.whole.time.millis() - 5_000;
+          ok(Caller.LOCAL, "PUT /copy/_doc/b?refresh=true {'published': %d}".formatted(justNow));
+          ok(site, "GET /copy/_doc/b");
+
+          JsonNode second =
+              ok(
+                  site,
+                  "POST /_search/scroll {'scroll_id': %s}".formatted(first.path("_scroll_id")));
+
+          assertThat(second.findValuesAsText("_id")).as("the second page").containsExactly("b");
         });
   }
 }
