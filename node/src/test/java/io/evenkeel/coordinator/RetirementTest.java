@@ -1,10 +1,12 @@
 package io.evenkeel.coordinator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Health;
+import io.evenkeel.map.MapState;
 import io.evenkeel.map.Retirement;
 import io.evenkeel.map.ServerInfo;
 import java.time.Duration;
@@ -67,6 +69,29 @@ class RetirementTest extends RestorableCluster {
     rig.world.runFor(WAIT.plus(LONG));
 
     assertThat(state()).isEqualTo(ServerInfo.State.DOWN);
+  }
+
+  @Test
+  void oneThatIsRetiredAtOnceGetsTheGracePeriodAndThatTime() {
+    var retirement = new Retirement(Duration.ofSeconds(60));
+    ClusterMap whole = rig.leadersMap();
+
+    assertThat(retirement.ended(whole, List.of(), 0)).isEmpty();
+    assertThat(retirement.ended(whole, List.of(), SECONDS.toNanos(90) - 1)).isEmpty();
+    assertThat(retirement.ended(whole, List.of(), SECONDS.toNanos(90))).containsExactly(DEAD);
+  }
+
+  @Test
+  void oneThatHasLongBeenDownGetsThatTimeFromWhenEveryGroupIsWhole() {
+    var retirement = new Retirement(Duration.ofSeconds(60));
+    ClusterMap whole = rig.leadersMap();
+    var state = new MapState(3, MapState.Snapshot.of(whole));
+    var _ = state.apply(List.of(new Command.MarkServer(whole.server(0).replica(), false)));
+
+    assertThat(retirement.ended(state.map(), List.of(), 0)).isEmpty();
+    assertThat(retirement.ended(whole, List.of(), SECONDS.toNanos(200))).isEmpty();
+    assertThat(retirement.ended(whole, List.of(), SECONDS.toNanos(230) - 1)).isEmpty();
+    assertThat(retirement.ended(whole, List.of(), SECONDS.toNanos(230))).containsExactly(DEAD);
   }
 
   private void restartCoordinators() {
