@@ -154,6 +154,7 @@ These twenty decisions explain today's design. The sections below list every pag
 
 ## Measuring
 
+- [What the fixes in 0.4.0 cost](cost-of-the-fixes-in-0.4.0.md)
 - [Checking the order of requests from outside](checking-order.md), and [tests that had been loosened](loosened-tests.md)
 - [The benchmark's corpus and method](benchmark-method.md)
 - [Earlier timings](earlier-timings.md)

@@ -9,6 +9,6 @@ Kind: security
 
 **Cause.** Hiding had come to go by paths alone, which lack the dots at a key's end. The patterns still had them.
 
-**Fix.** `HiddenFields` reads each pattern as a path too. So `a.*` now also hides a field `a` that is no object, in searches as well.
+**Fix.** `HiddenFields` reads each pattern as a path too. So `a.*` now also hides a field `a` that is no object, in searches as well. The first fix also let `a.*.b` hide `a.b`, which a second tester found.
 
 **Test.** `ScopeFiltersTest.aHiddenPatternMaySpellAKeyWithItsFinalDot`.

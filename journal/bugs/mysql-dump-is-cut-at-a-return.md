@@ -14,3 +14,5 @@ Kind: lost data
 **Test.** `BackslashesTest.aBareCarriageReturnEndsNoRowOfADump` and `unlessItHasNoLineFeeds`.
 
 **Cost.** None.
+
+The first fix took a cell's guarded line feed for the end of a row, and so found no listings in a dump whose rows end in carriage returns. A second tester found that. `BackslashesTest.aGuardedLineFeedDoesNotSayHowRowsEnd`.

@@ -45,13 +45,13 @@ final class HiddenFields {
    */
   private static Stream<String> asPaths(String pattern, Schema schema) {
     String path = pattern.replaceAll("\\.{2,}", ".");
-    String stem = path.replaceAll("\\.\\*+(?=\\.|$)", "");
-    boolean isObject = schema.has(stem) && schema.field(stem) == null && path.startsWith(stem);
+    String stem = path.replaceFirst("\\.\\*+$", "");
+    boolean isObject = schema.has(stem) && schema.field(stem) == null;
     return isObject ? Stream.of(path) : Stream.of(path, stem).distinct();
   }
 
   /** The paths in a source that make up one of the field's values, and are searched as one. */
-  private static Stream<String> partsOf(Mapped.Leaf field) {
+  static Stream<String> partsOf(Mapped.Leaf field) {
     UnaryOperator<String> within = key -> Mapped.join(field.path(), key);
     return switch (field.type()) {
       case FieldType.Range _ -> Stream.of("gte", "gt", "lte", "lt").map(within);

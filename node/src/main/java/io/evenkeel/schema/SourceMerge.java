@@ -90,7 +90,8 @@ public final class SourceMerge {
   private void removeWholeOf(String path) {
     for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
       String whole = path.substring(0, dot);
-      if (schema.field(whole) != null) {
+      Mapped.Leaf field = schema.field(whole);
+      if (field != null && HiddenFields.partsOf(field).findAny().isPresent()) {
         stored.getOrDefault(whole, List.of()).stream()
             .filter(
                 slot ->

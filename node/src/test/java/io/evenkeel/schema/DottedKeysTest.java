@@ -62,6 +62,7 @@ class DottedKeysTest {
           {'pay.':{'gte':4}}              | {'pay':{'lte':9}}          | {'pay.':{'gte':4,'lte':9}}
           {'pay.gte':4,'pay.lte':5}       | {'pay':null}               | {'pay':null}
           {'place':'1,2'}                 | {'place.lat':3,'place.lon':4} | {'place.lat':3,'place.lon':4}
+          {'firm':{'name':'a'}}           | {'firm.name.short':'b'}    | {'firm':{'name':'a'},'firm.name.short':'b'}
           {'place':[2,1]}                 | {'place.lat':3,'place.lon':4} | {'place.lat':3,'place.lon':4}
           {'pay':[{'gte':1},{'gte':5}]}   | {'pay.lte':9}              | {'pay':[{'gte':1},{'gte':5}],'pay.lte':9}
           {'typed':'a'}                   | {'typed.contexts.city':'c'} | {'typed.contexts.city':'c'}

@@ -38,6 +38,9 @@ final class RareEscapes extends FilterReader {
     int next = 0;
     for (int left = ListingFile.MAX_ROW_CHARS; left > 0 && next >= 0 && next != '\n'; left--) {
       next = text.read();
+      if (next == '\\') {
+        left -= (int) text.skip(1); // A line feed that is guarded is a cell's.
+      }
     }
     text.reset();
     hasLineFeeds = next == '\n';

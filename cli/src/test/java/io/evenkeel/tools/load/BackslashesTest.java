@@ -52,6 +52,12 @@ class BackslashesTest {
   }
 
   @Test
+  void aGuardedLineFeedDoesNotSayHowRowsEnd() throws IOException {
+    assertThat(texts(DUMP.replace('\n', '\r') + "2|a/\nb|1\r3|c|1\r", null))
+        .containsExactly("Cook", "a\nb", "c");
+  }
+
+  @Test
   void unlessItHasNoLineFeeds() throws IOException {
     assertThat(texts((DUMP + "2|a/nb|1\n").replace('\n', '\r'), null))
         .containsExactly("Cook", "a\nb");

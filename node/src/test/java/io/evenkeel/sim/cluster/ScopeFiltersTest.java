@@ -59,7 +59,7 @@ class ScopeFiltersTest extends TwoEmployers {
 
   @Test
   void aHiddenPatternMaySpellAKeyWithItsFinalDot() {
-    Caller user = user(null, List.of("Ref No.*", "Tel..home"), "copy");
+    Caller user = user(null, List.of("Ref No.*", "Tel..home", "Tel.*.work"), "copy");
     play(
         () -> {
           ok(
