@@ -148,6 +148,21 @@ class BoundsOfArrivalTest {
     assertAnEditGivesWay(0.1, 9);
   }
 
+  @Test
+  @KnownBug(value = "racing-puts-on-new-tls-connections", failsAt = "its reply")
+  void aPlainWriteThatAnotherPassesDuringItsHandshakeIsAcknowledged() {
+    long connected = rig.nowNanos(rig.router);
+    rig.run(0.02);
+    written(write(rig.otherRouter, rig.op("a", "other"), now(rig.otherRouter)));
+    rig.run(0.02);
+
+    WriteResult reply =
+        write(rig.router, rig.op("a", "slow"), between(connected, rig.nowNanos(rig.router), 1));
+
+    assertThat(status(reply)).as("its reply").isEqualTo(200);
+    assertThat(rig.get("a")).isEqualTo("slow");
+  }
+
   private void assertAnEditGivesWay(double gapSeconds, double waitSeconds) {
     Arrival edit = now(rig.router);
     rig.run(gapSeconds);
