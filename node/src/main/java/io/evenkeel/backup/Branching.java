@@ -2,6 +2,7 @@ package io.evenkeel.backup;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Outcome;
 import io.evenkeel.map.Rollbacks;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
@@ -16,6 +17,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
@@ -88,7 +90,7 @@ public final class Branching {
               known.getAsLong() > 0 ? known.getAsLong() : keptMillis(newest),
               ends.ofAll(newest),
               parts.time().millis());
-      if (lacksShippedWrites(next, newest)
+      if (lacksShippedWrites(line, next.keptMillis())
           && !hasRunOn(line, ends)
           && ownRivals(branches, last).isEmpty()) {
         // This comes first, since nothing tells of the loss once the branch has begun.
@@ -118,29 +120,39 @@ public final class Branching {
   }
 
   /**
-   * Whether the log went on under those labels from where the next branch leaves it, by writes that
-   * no operator has given up on since.
+   * Whether the log of the line's last branch went on from the file of that time, by writes that no
+   * operator has given up on since. If the disks know nothing of that branch and it has no round,
+   * the one before it decides.
    */
-  private boolean lacksShippedWrites(Branch next, List<Branch> labels) {
+  private boolean lacksShippedWrites(List<Branch> line, long keptMillis) {
+    List<Branch> labels = lastBranchOf(line);
     var log = new Log(archive.blobs());
     List<String> rounds =
         log.rounds().stream()
             .filter(round -> labels.stream().anyMatch(label -> label.labels(Log.uuidOf(round))))
             .toList();
+    List<Branch> earlier = line.subList(0, line.size() - labels.size());
+    if (rounds.isEmpty() && keptMillis == 0 && !earlier.isEmpty()) {
+      return lacksShippedWrites(earlier, keptMillis(lastBranchOf(earlier)));
+    }
     long acceptedMillis = Rollbacks.acceptedMillis(parts.coordination().map());
     if (rounds.isEmpty()
-        || Log.millisOf(rounds.getLast()) <= Math.max(next.keptMillis(), acceptedMillis)) {
+        || Log.millisOf(rounds.getLast()) <= Math.max(keptMillis, acceptedMillis)) {
       return false;
     }
     try {
       return rounds.reversed().stream()
-          .filter(round -> Log.millisOf(round) <= next.keptMillis())
+          .filter(round -> Log.millisOf(round) <= keptMillis)
           .findFirst()
           .map(kept -> !log.read(kept).reached().equals(log.read(rounds.getLast()).reached()))
           .orElse(true);
     } catch (Damage _) {
       return true;
     }
+  }
+
+  private static List<Branch> lastBranchOf(List<Branch> line) {
+    return line.stream().filter(label -> label.number() == line.getLast().number()).toList();
   }
 
   /** Whether it has run ever since its own last file, so that the later ones are a copy's. */
@@ -307,9 +319,13 @@ public final class Branching {
     }
   }
 
-  /** It is rejected if another router came first. */
+  /** Throws a 503 if it is refused, unless another router came first. */
   private void submit(Command note) {
-    var _ = parts.coordination().submit(note, Permit.ALWAYS);
+    Optional<Outcome.Rejected> refusal = parts.coordination().submit(note, Permit.ALWAYS);
+    if (refusal.isPresent() && refusal.get().reason() != Outcome.Reason.CONFLICT) {
+      throw ApiException.unanswered(
+          "the disks are older than the log, which cannot be noted: " + refusal.get().detail());
+    }
   }
 
   /** The time of the newest file under a label. */

@@ -10,8 +10,13 @@ import org.jspecify.annotations.Nullable;
  * in milliseconds since 1970.
  */
 public final class Rollbacks {
-  private static final String MISSING = "rollback/missing";
-  private static final String ACCEPTED = "rollback/accepted";
+  /** From this feature level on, these entries take none of the registry's room. */
+  static final int APART_LEVEL = 18;
+
+  static final String KEYS = "rollback/";
+
+  private static final String MISSING = KEYS + "missing";
+  private static final String ACCEPTED = KEYS + "accepted";
 
   private Rollbacks() {}
 
