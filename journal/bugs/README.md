@@ -54,6 +54,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [An old external version brought back a deleted listing, late or after a restore](forgotten-tombstones.md) | Fixed |
 | [A bulk in a frozen router's socket followed its alias, and revived deleted listings](frozen-router-follows-the-alias.md) | Fixed |
 | [A frozen router applied a pipelined write after its client had closed](frozen-router-pipeline-revives-deleted.md) | Fixed |
+| [With a full registry, a cluster on old disks stayed green](full-registry-hides-old-disks.md) | Fixed |
 | [A restore in place on a full repository ended the index's log](full-repository-ends-a-restored-log.md) | Fixed |
 | [A box with geohash corners missed listings inside it](geohash-box-corners.md) | Fixed |
 | [A deletion that was given up at a frozen router erased a later index](given-up-deletion-erases-the-new-index.md) | Fixed |
@@ -162,6 +163,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [The scrub missed damage under cached pages](scrub-reads-the-page-cache.md) | Fixed |
 | [`load` replaced another feed's listings](second-feed-overwrites.md) | Fixed |
 | [Two clusters made from the same settings took each other's disks](second-new-cluster.md) | Fixed |
+| [A second start on old disks went green, though the shipped log had writes that they lacked](second-old-disks-go-green.md) | Fixed |
 | [A second run of a server's name brought deleted listings back](second-run-of-a-name.md) | Fixed |
 | [Deleted ids that were set aside did not load](set-aside-tombstones-do-not-load.md) | Fixed |
 | [Another cluster's rounds hid where a log stood](shared-repository-ends-the-log.md) | Fixed |
@@ -224,6 +226,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [The phrase suggester shows a filler and doubles a word](phrase-suggestions-repeat-words.md) | Open |
 | [Which XML element gets a field's name depends on the order of the listings](prefixed-fields-swap-names.md) | Open |
 | [A field that first comes during a redefinition ignores the new dynamic templates](redefinition-maps-by-the-old-templates.md) | Open |
+| [Under a scope with `now`, a listing whose dates are renewed leaves a scroll](renewed-listing-leaves-a-scroll-under-now.md) | Open |
 | [After a restart of the servers, a router that missed a purge keeps the counts from before it](router-declines-true-counts-for-good.md) | Open |
 | [A search's script sees each of a listing's booleans once](scripts-see-each-boolean-once.md) | Open |
 | [The `search` command leaves out `search_as_you_type` fields](search-command-skips-type-ahead.md) | Open |
@@ -297,6 +300,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A large page with facets named a healthy server under steady edits](large-page-outrun-by-edits.md) | Fixed |
 | [A held change of settings reached the index that its alias had moved to](late-change-follows-its-alias.md) | Fixed |
 | [A late script got a noop from a later write](late-script-got-a-noop.md) | Fixed |
+| [A held-up update passed a delete by query, and two kinds of update were refused needlessly](late-update-slips-past-a-delete-by-query.md) | Fixed |
 | [`latest` gave a deleted index though another had its name](latest-passes-over-a-new-index.md) | Fixed |
 | [`latest` names a moment, and gives an index that had been replaced by then](latest-undoes-a-repair.md) | Fixed |
 | [`load` doubled an edited row, and let a hit replace another index's](load-doubles-an-edited-row.md) | Fixed |
@@ -603,15 +607,18 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [OpenSearch's own mapping of a `search_as_you_type` field is refused](as-you-type-mapping-is-refused.md) | Open |
 | [The container files and the unit did not fit their platforms](container-files-miss-their-platforms.md) | Fixed, but never run there |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
+| [A server that was drained while frozen joins again](drain-of-an-absent-server-is-forgotten.md) | Open |
 | [The high-level client cannot open a point in time](high-level-client-opens-no-pit.md) | Open |
 | [opensearch-java cannot read `GET /_nodes/stats`](java-client-cannot-read-node-stats.md) | Open |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Partly fixed |
 | [Some moments of a repository's outage are refused](moments-among-scanned-writes.md) | Partly fixed |
 | [A write got a 429 because its group's leader changed while it waited](new-leader-refuses-late-writes.md) | Partly fixed |
+| [After a start on old disks, the newest disks are red too](newest-disks-stay-red.md) | Open |
 | [A large write at a stalled router is refused for its client's previous write](own-last-write-refuses-a-large-one.md) | Open |
 | [`pg_dump`'s SQL is loaded as one listing for each line](pg-dump-loads-its-sql.md) | Open |
 | [Paging by score can end in a 404 before its `keep_alive`](point-in-time-outlives-its-counts.md) | Open |
+| [Racing writes get 429s if each opens a TLS connection to a busy router](racing-puts-on-new-tls-connections.md) | Open |
 | [A refused listing changes the mapping if a dynamic template maps its object](refused-listing-changes-the-mapping.md) | Open |
 | [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
 | [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
@@ -794,5 +801,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`up` failed after three minutes because of a stuck word](up-waits-for-a-stuck-word.md) | Fixed |
 | [`bin/try-upgrade` counted searches of a stopped router as failures](upgrade-failures-are-the-stopped-router.md) | Fixed |
 | [`verify` stopped checking superseded writes after one lost reply](verify-excuses-after-a-lost-reply.md) | Fixed |
+| [A fault just after a scroll or point in time opened could end it](view-is-lost-as-it-opens.md) | Fixed |
 | [A write during a redefinition altered the new field](write-alters-a-redefined-field.md) | Fixed |
 | [A write passed the `dynamic: strict` that its index was changing to](write-passes-a-new-strictness.md) | Fixed |

@@ -9,6 +9,6 @@ Kind: wrong answer
 
 **Cause.** `SourceMerge` cleared what lay at and below a changed path, but not a value above it that is no object.
 
-**Fix.** It clears that too, if it is a field's value. An array of objects stays, since the dotted key cannot say which element it means. The first fix erased one that was a field's value, and also the value of a field that has no parts. A second tester found both.
+**Fix.** It clears that too, if it is a field's value. An array of objects stays, since the dotted key cannot say which element it means. The first fix erased one that was a field's value, the value of a field that has no parts, and a completion's input at a new weight. A second tester found those.
 
 **Test.** `DottedKeysTest.anUpdateReplacesAMappedValueWhereItStands`.

@@ -51,7 +51,7 @@ final class HiddenFields {
   }
 
   /** The paths in a source that make up one of the field's values, and are searched as one. */
-  static Stream<String> partsOf(Mapped.Leaf field) {
+  private static Stream<String> partsOf(Mapped.Leaf field) {
     UnaryOperator<String> within = key -> Mapped.join(field.path(), key);
     return switch (field.type()) {
       case FieldType.Range _ -> Stream.of("gte", "gt", "lte", "lt").map(within);

@@ -91,7 +91,7 @@ public final class SourceMerge {
     for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
       String whole = path.substring(0, dot);
       Mapped.Leaf field = schema.field(whole);
-      if (field != null && HiddenFields.partsOf(field).findAny().isPresent()) {
+      if (field != null && givesAValue(field, path)) {
         stored.getOrDefault(whole, List.of()).stream()
             .filter(
                 slot ->
@@ -100,6 +100,15 @@ public final class SourceMerge {
             .forEach(Slot::remove);
       }
     }
+  }
+
+  /** A completion's weight and contexts say nothing in place of its input. */
+  private static boolean givesAValue(Mapped.Leaf field, String path) {
+    return switch (field.type()) {
+      case FieldType.Range _, FieldType.Geo _ -> true;
+      case FieldType.Completion _ -> path.equals(Mapped.join(field.path(), "input"));
+      default -> false;
+    };
   }
 
   private void moveValue(Slot change, List<Slot> slots) {

@@ -65,7 +65,8 @@ class DottedKeysTest {
           {'firm':{'name':'a'}}           | {'firm.name.short':'b'}    | {'firm':{'name':'a'},'firm.name.short':'b'}
           {'place':[2,1]}                 | {'place.lat':3,'place.lon':4} | {'place.lat':3,'place.lon':4}
           {'pay':[{'gte':1},{'gte':5}]}   | {'pay.lte':9}              | {'pay':[{'gte':1},{'gte':5}],'pay.lte':9}
-          {'typed':'a'}                   | {'typed.contexts.city':'c'} | {'typed.contexts.city':'c'}
+          {'typed':'a'}                   | {'typed.input':'b'}        | {'typed.input':'b'}
+          {'typed':'a'}                   | {'typed.weight':3}         | {'typed':'a','typed.weight':3}
           {'firm.name':'a'}               | {'firm.name':'a'}          | {'firm.name':'a'}
           {'firm.name':'a'}               | {'firm':{'name':'a'}}      | {'firm.name':'a'}
           {'firm.name':'a'}               | {'firm.size.gte':1}        | {'firm.name':'a','firm.size.gte':1}
