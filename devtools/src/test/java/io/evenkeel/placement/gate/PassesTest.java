@@ -53,6 +53,7 @@ class PassesTest {
 
     private long position;
     private int runs;
+    private boolean exact = true;
 
     Cluster(long seed) {
       servers = new Servers(seed, new int[] {0, 200}, new int[] {0, 200}, new int[] {0, 200});
@@ -71,7 +72,7 @@ class PassesTest {
     private void openDesk(int id) {
       SimNode node = world.boot(maps.current().server(id).address());
       deskNodes.add(id, node);
-      desks.add(id, new Desk(id, node, node, servers.ledgers.get(id), () -> true));
+      desks.add(id, new Desk(id, node, node, servers.ledgers.get(id), () -> exact));
       desks.get(id).serve(node.calls(), node);
       desks.get(id).ledBy(Map.copyOf(ledBy));
     }
@@ -124,6 +125,13 @@ class PassesTest {
       return pass != null;
     }
 
+    /** An entry of nobody's group lands while the server counts again, which recalls its loans. */
+    void recall(int server) {
+      exact = false;
+      desks.get(server).landed(LEADERS, 0, List.of(), CompletableFuture.completedFuture(null));
+      exact = true;
+    }
+
     double ratio() {
       IntSummaryStatistics counts = Arrays.stream(truth).summaryStatistics();
       return counts.getMax() / Math.max(Means.FLOOR, counts.getAverage());
@@ -159,6 +167,24 @@ class PassesTest {
     cluster.world.runFor(Duration.ofSeconds(12));
 
     assertThat(cluster.desks.getFirst().isLending()).isFalse();
+  }
+
+  @Test
+  void aRecalledLoanIsRenewedOnlyIfItWasUsed() {
+    var cluster = new Cluster(1);
+    cluster.write(0, 0, GAIN, Duration.ZERO);
+    cluster.write(1, 0, GAIN, Duration.ZERO);
+    cluster.world.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.write(0, 0, GAIN, Duration.ZERO)).isTrue();
+    cluster.world.runFor(Duration.ofMillis(100));
+
+    cluster.recall(0);
+    cluster.world.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.write(0, 0, GAIN, Duration.ZERO)).isTrue();
+    assertThat(cluster.write(1, 0, GAIN, Duration.ZERO)).isFalse();
+    cluster.world.runFor(Duration.ofMillis(100));
+    assertThat(cluster.write(1, 0, GAIN, Duration.ZERO)).isTrue();
   }
 
   @Test

@@ -33,6 +33,9 @@ final class Lender {
     @Nullable Loan loan;
     boolean recalled;
 
+    /** Whether a write of its groups has been counted here since it last borrowed. */
+    boolean wrote;
+
     Borrower(Address address) {
       this.address = address;
     }
@@ -80,13 +83,21 @@ final class Lender {
     if (asked.number() <= borrower.number) {
       return;
     }
+    // A loan takes a pass over all listed words, and a larger cluster has more recalls. So a leader
+    // that only answers a recall gets none, and borrows again at its next write.
+    boolean idle = borrower.loan != null && borrower.recalled && !borrower.wrote;
     end(borrower);
     long now = clock.nowNanos();
     borrower.number = asked.number();
     borrower.atNanos = now;
     borrower.recalled = false;
+    borrower.wrote = false;
     Loan loan =
-        countsAreExact && now - waryUntilNanos >= 0 && !isBehind() && leaders.containsValue(from)
+        !idle
+                && countsAreExact
+                && now - waryUntilNanos >= 0
+                && !isBehind()
+                && leaders.containsValue(from)
             ? loans.lend(new HashSet<>(leaders.values()).size())
             : null;
     borrower.loan = loan;
@@ -114,7 +125,9 @@ final class Lender {
               uncounted.remove(entry);
               loans.check();
               recallIfDue();
-              tell(borrower -> borrower.address.equals(leaders.get(group)), group, position);
+              Predicate<Borrower> leads = borrower -> borrower.address.equals(leaders.get(group));
+              borrowers.values().forEach(borrower -> borrower.wrote |= leads.test(borrower));
+              tell(leads, group, position);
             });
   }
 

@@ -9,7 +9,10 @@ import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +57,11 @@ final class Levels {
   /** Null until it is asked for, after any change. */
   private int @Nullable [] warm;
 
+  /** No less than the word's count in any array of {@link #bounded}. */
+  private final int[] bounds;
+
+  private Set<int[]> bounded = Set.of();
+
   /** What the levels were last made from, unless that was the reports. */
   private @Nullable Means madeFrom;
 
@@ -67,6 +75,7 @@ final class Levels {
     level = new float[size];
     step = new float[size];
     aims = new Aim[size];
+    bounds = new int[size];
   }
 
   /** The mean that moves level the word against. */
@@ -135,22 +144,42 @@ final class Levels {
    */
   int[] warm(List<ServerView> views) {
     if (warm == null) {
-      int[] most = new int[mean.length];
-      for (ServerView view : views) {
-        int[] counts = view.counts;
-        for (int slot = 0; slot < counts.length; slot++) {
-          most[slot] = Math.max(most[slot], counts[slot]);
-        }
-      }
+      raiseBounds(views);
       var slots = new IntArrayList();
       for (int slot = 1; slot < mean.length; slot++) {
-        if (aims[slot] != null || most[slot] > WARM * scale(slot)) {
+        float limit = WARM * scale(slot);
+        if (aims[slot] != null || (bounds[slot] > limit && tighten(slot, views) > limit)) {
           slots.add(slot);
         }
       }
       warm = slots.toArray();
     }
     return warm;
+  }
+
+  /** Reads only the counts that are new, so its cost does not grow with the servers watched. */
+  private void raiseBounds(List<ServerView> views) {
+    Set<int[]> before = bounded;
+    bounded = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (ServerView view : views) {
+      int[] counts = view.counts;
+      bounded.add(counts);
+      if (!before.contains(counts)) {
+        for (int slot = 0; slot < counts.length; slot++) {
+          bounds[slot] = Math.max(bounds[slot], counts[slot]);
+        }
+      }
+    }
+  }
+
+  /** Lowers the word's bound to its highest count, and returns that. */
+  private int tighten(int slot, List<ServerView> views) {
+    int most = 0;
+    for (ServerView view : views) {
+      most = Math.max(most, view.counts[slot]);
+    }
+    bounds[slot] = most;
+    return most;
   }
 
   /** An index's least tracked mean falls as the index shrinks, before the bank says so. */
