@@ -13,6 +13,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | No fix is possible |
 | [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Fixed, but for an assumption |
 | [The last seconds' writes are lost unnoticed if all their disks are put back and their routers restart](old-disks-before-the-coordinators-hear.md) | Open |
+| [After a server's restart, a reindex leaves out listings for a delete that came before it](restart-redates-an-earlier-delete.md) | Open |
+| [A delete by query that matches nothing makes a running reindex leave out the rest](unrelated-delete-empties-a-reindex.md) | Open |
 | [The advice for a table with two columns of ids overwrote rows](advised-id-field-overwrites-namesakes.md) | Fixed |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A held-up write undoes later ones if its alias moves twice](alias-moved-twice-undoes-later-writes.md) | Fixed |
