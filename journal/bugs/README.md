@@ -804,5 +804,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`bin/try-upgrade` counted searches of a stopped router as failures](upgrade-failures-are-the-stopped-router.md) | Fixed |
 | [`verify` stopped checking superseded writes after one lost reply](verify-excuses-after-a-lost-reply.md) | Fixed |
 | [A fault just after a scroll or point in time opened could end it](view-is-lost-as-it-opens.md) | Fixed |
+| [A server's work under writes grew with the cluster](work-under-writes-grows.md) | Fixed |
 | [A write during a redefinition altered the new field](write-alters-a-redefined-field.md) | Fixed |
 | [A write passed the `dynamic: strict` that its index was changing to](write-passes-a-new-strictness.md) | Fixed |
