@@ -1,15 +1,17 @@
 # After a server's restart, a reindex leaves out listings for a delete that came before it
 
-Status: open
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of connectors. 0.3.0 has it too.
 
-**How it shows.** A delete by query of the destination matches nothing, and is answered. A reindex with `conflicts=proceed` begins at once through another router, and one server restarts. 256 to 477 of 3,000 listings are counted as conflicts and never copied, with `"failures": []`.
+**How it showed.** A delete by query of the destination matched nothing, and was answered. A reindex with `conflicts=proceed` began at once through another router, and one server restarted. 256 to 477 of 3,000 listings were counted as conflicts and never copied, with `"failures": []`.
 
-**Suspected cause.** A leader tells followers of the latest delete as an age (`RecentDeletes.ages`), and `learn` counts that back from when the message is handled. So the delete moves later by the message's delay, and `putLatest` keeps the latest date for good.
-Once that server leads, the delete seems to follow the task's start, and [matches everything](unrelated-delete-empties-a-reindex.md).
+**Cause.** A leader told followers of the latest delete as an age, and they counted that back from when they handled the message. So the delete moved later by the message's delay.
+Once that server led, the delete seemed to follow the task's start, and [matched everything](unrelated-delete-empties-a-reindex.md).
 
-**To try.** Send the date on the group's clock, or let a task's start name the deletes that its barrier has seen.
+**Fix.** A delete also carries the epoch and the group's time at which its first leader dated it, which no member changes. A task's start is on the same clock. That clock can only lose time, so a delete whose epoch and time are no later than the start's came first.
 
-**Test.** `ReindexBesideDeletesTest.soItDoesAfterAnEarlierDeleteThoughAServerRestarts` is expected to fail.
+**Test.** `ReindexBesideDeletesTest.allAreCopiedAfterAnEarlierDeleteThoughAServerRestarts`, also with a delete that matches every copy.
+
+**Cost.** Two more numbers for each delete in a message of level 18.

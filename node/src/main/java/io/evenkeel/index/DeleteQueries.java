@@ -13,7 +13,6 @@ import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,12 +21,14 @@ public final class DeleteQueries {
   private static final Logger LOG = LoggerFactory.getLogger(DeleteQueries.class);
   private static final Codec<Plan> PLANS = Codec.of(Plan.class);
 
-  /** Every group is sent the plan. */
-  private static final int MOST_PLAN_BYTES = 4 << 10;
+  /** Every group is sent the plan, so this is shared out among them. */
+  private static final int MOST_BYTES_SENT = 32 << 20;
 
   private DeleteQueries() {}
 
-  public static DeleteQuery of(IndexInfo index, SearchRequest search) {
+  /** Takes the last components of the {@link DeleteQuery}, and the cluster's number of groups. */
+  public static DeleteQuery of(
+      IndexInfo index, SearchRequest search, boolean closed, boolean scripted, int groups) {
     if (search.awaitsPreliminary() || search.needsStatistics()) {
       return DeleteQuery.ANY;
     }
@@ -35,19 +36,20 @@ public final class DeleteQueries {
     byte[] bytes =
         PLANS.encode(
             new Plan(plan.query(), plan.postFilter(), plan.sort(), List.of(), 0, false, List.of()));
-    return bytes.length > MOST_PLAN_BYTES
+    return bytes.length > Math.clamp(MOST_BYTES_SENT / groups, 4 << 10, 256 << 10)
         ? DeleteQuery.ANY
-        : new DeleteQuery(index.mappingVersion(), bytes);
+        : new DeleteQuery(index.mappingVersion(), bytes, closed, scripted);
   }
 
   /** See {@link DeleteQuery.Matcher}. */
-  public static Map<String, Integer> firstMatches(
+  public static DeleteQuery.Matches firstMatches(
       IndexInfo index, List<DeleteQuery> queries, List<WriteOp> writes) {
     var first = new HashMap<String, Integer>();
     int place = 0;
+    int newest = writes.stream().mapToInt(WriteOp::mappingVersion).max().orElse(0);
     try (var listings = new ListingsIndex(Schema.parse(index.definition()))) {
       writes.forEach(write -> listings.add(listingOf(write)));
-      for (; place < queries.size() && isExact(queries.get(place), index, writes); place++) {
+      for (; place < queries.size() && isExact(queries.get(place), index, newest); place++) {
         Plan plan = PLANS.decode(queries.get(place).plan()).withTopN(writes.size());
         for (Hit hit : listings.search(plan).hits()) {
           first.putIfAbsent(hit.id(), place);
@@ -56,20 +58,17 @@ public final class DeleteQueries {
     } catch (RuntimeException e) {
       LOG.debug("A delete's query could not be run on held-up writes", e);
     }
-    if (place < queries.size()) {
-      for (WriteOp write : writes) {
-        first.putIfAbsent(write.id(), place);
-      }
-    }
-    return first;
+    return new DeleteQuery.Matches(first, place);
   }
 
   /** Even a new field can change what a query means, and a write may know of one first. */
-  private static boolean isExact(DeleteQuery query, IndexInfo index, List<WriteOp> writes) {
+  private static boolean isExact(DeleteQuery query, IndexInfo index, int versionOfWrites) {
+    Schema schema = Schema.parse(index.definition());
+    int planned = query.mappingVersion();
     return query.plan().length > 0
-        && query.mappingVersion() == index.mappingVersion()
-        && writes.stream().allMatch(write -> write.mappingVersion() <= query.mappingVersion())
-        && Schema.parse(index.definition()).problem() == null;
+        && Math.max(planned, versionOfWrites) <= index.mappingVersion()
+        && (planned == index.mappingVersion() || (query.closed() && schema.wasSearchedAt(planned)))
+        && schema.problem() == null;
   }
 
   private static Listing listingOf(WriteOp write) {

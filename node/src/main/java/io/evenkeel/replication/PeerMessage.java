@@ -181,12 +181,20 @@ public sealed interface PeerMessage extends Message {
   }
 
   /**
-   * How long ago the last delete by query in an index was asked for.
+   * How long ago a delete by query was asked for.
    *
    * @param router the run of the router that it came to, or 0
    * @param routerNanos when, on that one's clock
+   * @param date when, on the group's. Unlike the age, it gains nothing from this message's delay
+   * @param query null if it stands for all those in the index whose queries are not kept
    */
-  record DeleteAge(long indexId, long nanos, @Since(17) Long router, @Since(17) Long routerNanos) {
+  record DeleteAge(
+      long indexId,
+      long nanos,
+      @Since(17) Long router,
+      @Since(17) Long routerNanos,
+      @Since(Asked.LEVEL) @Nullable GroupTime date,
+      @Since(Asked.LEVEL) @Nullable DeleteQuery query) {
     public DeleteAge {
       router = Objects.requireNonNullElse(router, 0L);
       routerNanos = Objects.requireNonNullElse(routerNanos, 0L);

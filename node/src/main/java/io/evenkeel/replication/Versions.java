@@ -75,9 +75,9 @@ public final class Versions {
     return stamps.loggedAfter(start) || stamps.nanosAskedAfter(start) > Timing.WINDOW;
   }
 
-  /** Whether its last write or noop may have been acknowledged before that request came. */
-  public static boolean mayPrecede(Stamps start, Listing listing) {
-    return !listing.stamps().loggedAfter(start) && listing.stamps().loggedAt() <= start.writtenAt();
+  /** Whether an id's last write or noop may have been acknowledged before that request came. */
+  public static boolean mayPrecede(Stamps start, Stamps stamps) {
+    return !stamps.loggedAfter(start) && stamps.loggedAt() <= start.writtenAt();
   }
 
   /**
@@ -138,10 +138,13 @@ public final class Versions {
     if (item.version() != Receipt.Item.LATE.version()) {
       return item.equals(Receipt.Item.DISK_FULL) ? WriteErrors.DISK_FULL : WriteErrors.DEFERRED;
     }
-    // A task would be as late if it tried again.
-    return op.start() == null
-        ? WriteErrors.LATE
-        : versionConflict(op, "a later request may have written or deleted the document");
+    if (op.start() == null) {
+      return WriteErrors.LATE;
+    }
+    // A task may be told to pass over conflicts, so a doubt must not count as one.
+    return item.equals(Receipt.Item.SURELY_LATE)
+        ? versionConflict(op, "a later request has written or deleted the document")
+        : WriteErrors.TASK_IN_DOUBT;
   }
 
   /** What to tell the client of a write that was logged. */

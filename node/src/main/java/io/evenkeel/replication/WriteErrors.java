@@ -21,6 +21,12 @@ public final class WriteErrors {
           "rejected_execution_exception",
           "a later request may have written or deleted its listing; the write was not applied");
 
+  static final WriteResult.Failed TASK_IN_DOUBT =
+      new WriteResult.Failed(
+          429,
+          "rejected_execution_exception",
+          "another request, such as a delete or a script by query, may have come after this one and may concern the listing; the write was not applied. Send the request again");
+
   /** It does not say what is stored instead, since that may be another user's. */
   public static final WriteResult.Failed OTHER_BASIS =
       new WriteResult.Failed(

@@ -93,6 +93,9 @@ public final class Schema {
   /** This one, unless it was made by {@link #without}. */
   private final Schema whole;
 
+  /** See {@link #watched}. */
+  private Runnable onOpenQuestion = () -> {};
+
   private Schema(Schema whole, Predicate<String> hidden, Predicate<String> aliases) {
     this.whole = whole;
     definition = whole.definition;
@@ -130,6 +133,16 @@ public final class Schema {
     List<Glob> hidden = hiddenBy(fields);
     return new Schema(
         whole, path -> hidden.stream().anyMatch(glob -> glob.covers(path)), keptAliases);
+  }
+
+  /**
+   * This schema, for reading one search. It runs the task whenever a new field could change one of
+   * its answers: when it is asked for a field that it lacks, or for all its fields.
+   */
+  public Schema watched(Runnable onOpenQuestion) {
+    var watched = new Schema(this, _ -> false, _ -> true);
+    watched.onOpenQuestion = onOpenQuestion;
+    return watched;
   }
 
   /** This schema without the fields that were added after that version, for reading searches. */
@@ -421,7 +434,13 @@ public final class Schema {
 
   /** The field or sub-field with this full name. */
   public Mapped.@Nullable Leaf field(String path) {
-    return byPath.get(path) instanceof Mapped.Leaf leaf ? leaf : null;
+    if (byPath.get(path) instanceof Mapped.Leaf leaf) {
+      return leaf;
+    }
+    if (!path.equals(LuceneLayout.ID)) {
+      onOpenQuestion.run();
+    }
+    return null;
   }
 
   /** The nested objects on the way to a path, outermost first, with itself if it is one. */
@@ -431,11 +450,16 @@ public final class Schema {
 
   /** Whether a field or an object has this full name. */
   public boolean has(String path) {
-    return byPath.containsKey(path);
+    boolean has = byPath.containsKey(path);
+    if (!has) {
+      onOpenQuestion.run();
+    }
+    return has;
   }
 
   /** Every field and sub-field, by name. */
   public List<Mapped.Leaf> leaves() {
+    onOpenQuestion.run();
     return leaves;
   }
 

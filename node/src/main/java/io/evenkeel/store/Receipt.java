@@ -8,8 +8,11 @@ public record Receipt(RequestId request, List<Item> items) {
   public record Item(Fate fate, long version, long seqNo, long term) {
     public static final Item DEFERRED = new Item(Fate.DEFERRED, 0, 0, 0);
 
-    /** Passed over for good, since a later request has written its id. */
+    /** Passed over for good, since a later request may have dealt with its id. */
     public static final Item LATE = new Item(Fate.DEFERRED, 1, 0, 0);
+
+    /** The same for a task's write, where that is no mere doubt. */
+    public static final Item SURELY_LATE = new Item(Fate.DEFERRED, 1, 1, 0);
 
     /** Passed over for good, since a member has no room for it. */
     public static final Item DISK_FULL = new Item(Fate.DEFERRED, 2, 0, 0);

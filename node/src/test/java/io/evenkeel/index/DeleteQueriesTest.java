@@ -10,8 +10,10 @@ import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class DeleteQueriesTest {
@@ -49,17 +51,40 @@ class DeleteQueriesTest {
     List<DeleteQuery> byNewField = List.of(query("{'term': {'campaign': 1}}"));
     List<WriteOp> bringingIt = List.of(put("a", "{'campaign': 1}", 2));
 
-    assertThat(DeleteQueries.firstMatches(INDEX, byNewField, bringingIt)).isEqualTo(Map.of("a", 0));
+    assertThat(DeleteQueries.firstMatches(INDEX, byNewField, bringingIt).run()).isZero();
+  }
+
+  @Test
+  void onlyAClosedQueryOutlastsANewField() {
+    String grown =
+        Schema.parse(INDEX.definition())
+            .changed()
+            .withMappings(StrictJson.stored("{\"properties\": {\"x\": {\"type\": \"long\"}}}"), 2);
+    var closed = new DeleteQuery(1, NURSES.plan(), true, false);
+
+    assertThat(
+            DeleteQueries.firstMatches(
+                new IndexInfo(1, "jobs", grown, 2, 0), List.of(closed, NURSES), WRITES))
+        .isEqualTo(new DeleteQuery.Matches(Map.of("a", 0, "twice", 0), 1));
   }
 
   private static Map<String, Integer> firstMatches(DeleteQuery... queries) {
-    return DeleteQueries.firstMatches(INDEX, List.of(queries), WRITES);
+    DeleteQuery.Matches matches = DeleteQueries.firstMatches(INDEX, List.of(queries), WRITES);
+    return WRITES.stream()
+        .map(WriteOp::id)
+        .distinct()
+        .filter(id -> matches.firstPossible(id) < queries.length)
+        .collect(Collectors.toMap(id -> id, matches::firstPossible));
   }
 
   private static DeleteQuery query(String query) {
     var parser = new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0);
     return DeleteQueries.of(
-        INDEX, parser.search(json("{'sort': '_id', 'query': " + query + "}"), Map.of()));
+        INDEX,
+        parser.search(json("{'sort': '_id', 'query': " + query + "}"), Map.of()),
+        false,
+        false,
+        10_000);
   }
 
   private static WriteOp put(String id, String source) {

@@ -13,7 +13,6 @@ import io.evenkeel.store.RecordStore;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** One run of a simulated server: the real replication and record store, on a simulated disk. */
@@ -77,8 +76,7 @@ public record SimServer(
   }
 
   /** A simulated query matches the listings that have just its bytes. */
-  private static Map<String, Integer> firstMatches(
-      List<DeleteQuery> queries, List<WriteOp> writes) {
+  private static DeleteQuery.Matches firstMatches(List<DeleteQuery> queries, List<WriteOp> writes) {
     var first = new HashMap<String, Integer>();
     for (int place = 0; place < queries.size(); place++) {
       byte[] plan = queries.get(place).plan();
@@ -88,6 +86,6 @@ public record SimServer(
         }
       }
     }
-    return first;
+    return new DeleteQuery.Matches(first, queries.size());
   }
 }

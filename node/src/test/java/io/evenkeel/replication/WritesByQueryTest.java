@@ -170,7 +170,7 @@ class WritesByQueryTest {
 
     assertThat(touchedSince(start, "a", "b")).containsExactly("a", "b");
     assertThat(stored(rig, "a", "b"))
-        .filteredOn(listing -> Versions.mayPrecede(start, listing))
+        .filteredOn(listing -> Versions.mayPrecede(start, listing.stamps()))
         .extracting(Listing::id)
         .containsExactly("a");
   }

@@ -8,6 +8,7 @@ import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
+import io.evenkeel.replication.GroupTime;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
@@ -334,6 +335,7 @@ public final class Admissions {
               leader.serverNanos(asked.latest()),
               asked.router(),
               asked.routerNanos(),
+              new GroupTime(dates.epoch(), asked.latest()),
               part.deleting()));
     }
     part.settled()

@@ -44,6 +44,20 @@ record ArrivalOrder(Dates dates, LaterDeletes deletes) {
     return replaced ? Verdict.SUPERSEDED : Verdict.LATE;
   }
 
+  /** Whether a late write is a task's, and a later request has surely dealt with its id. */
+  boolean isSurelyLate(WriteOp op, Footprint footprint) {
+    Arrival request = op.arrival();
+    Stamps start = request == null ? null : request.start();
+    if (request == null || start == null) {
+      return false;
+    }
+    Stamps stamps = footprint.stamps();
+    return deletes.surelyUndo(op, request, start)
+        || (stamps != null
+            && !mayFollow(request, dates.asked(request), null, footprint)
+            && !Versions.mayPrecede(start, stamps));
+  }
+
   /** What the write, or the outcome that it stands for, adds to that footprint. */
   Step stepOf(WriteOp op, boolean applied, Footprint footprint) {
     Arrival request = op.arrival();

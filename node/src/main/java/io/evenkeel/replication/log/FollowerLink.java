@@ -45,6 +45,11 @@ final class FollowerLink {
   private long round;
   private long rollCall;
   private long sentCall;
+
+  /** The last query of a delete that went with that call, and the last that the follower has. */
+  private long sentQuery;
+
+  private long knownQuery;
   private long activeNanos;
   private boolean triedStart;
   private boolean stalled;
@@ -76,6 +81,8 @@ final class FollowerLink {
 
   void beginEpoch() {
     host.loop.requireInLoop();
+    sentQuery = 0;
+    knownQuery = 0;
     durable = -1;
     applied = -1;
     released = -1;
@@ -173,6 +180,7 @@ final class FollowerLink {
       bytes += entries.getLast().bytes();
     }
     sentCommitted = log.committed();
+    sentQuery = sentCall < rollCall ? member.deletes.lastNumber() : sentQuery;
     sentCall = rollCall;
     activeNanos = host.now();
     host.send(
@@ -192,7 +200,9 @@ final class FollowerLink {
             wantsSearchable,
             rollCall,
             entries.isEmpty() && purpose != Purpose.NOTICE,
-            answeredCall < rollCall || durable < 0 ? member.deletes.ages(host.now()) : List.of(),
+            answeredCall < rollCall || durable < 0
+                ? member.deletes.ages(host.now(), knownQuery)
+                : List.of(),
             entries.isEmpty() ? null : leader.tracesFor(replica, previous.position(), sent),
             leader.releasedWithout(replica)));
   }
@@ -218,6 +228,7 @@ final class FollowerLink {
     released = Math.max(released, progress.released());
     searchable = progress.searchable();
     answeredCall = Math.max(answeredCall, progress.rollCall());
+    knownQuery = answeredCall >= sentCall ? sentQuery : knownQuery;
     fenced &= progress.fenced();
     pledged |= progress.pledged();
     sent = Math.max(sent, durable);

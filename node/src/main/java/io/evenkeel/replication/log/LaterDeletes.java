@@ -5,9 +5,11 @@ import io.evenkeel.replication.Asked;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DeleteQuery;
+import io.evenkeel.replication.GroupTime;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
+import io.evenkeel.store.Stamps;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,22 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain Barriers bars} it. One thread at a time may use this.
  */
 final class LaterDeletes {
-  private record Later(Asked asked, DeleteQuery query) {}
+  private record Later(Asked asked, @Nullable GroupTime date, DeleteQuery query) {
+    /** An age grows with each member that passes it on, so a task also goes by the date. */
+    boolean mayPrecede(WriteOp.Arrival request, Asked other) {
+      Stamps start = request.start();
+      return other.mayFollow(asked)
+          || (start != null
+              && date != null
+              && date.isNoLaterThan(new GroupTime(start.epoch(), start.askedAt() + Timing.WINDOW)));
+    }
+
+    boolean follows(WriteOp.Arrival request, Stamps start) {
+      long cameBy = start.askedAt() + request.latestNanos() - request.earliestNanos();
+      return date != null
+          && (date.epoch() == start.epoch() ? date.nanos() > cameBy : date.epoch() > start.epoch());
+    }
+  }
 
   private final Part part;
   private final Dates dates;
@@ -25,8 +42,7 @@ final class LaterDeletes {
   /** The latest first. */
   private final List<Later> deletes;
 
-  /** Null until the queries have been run. */
-  private @Nullable Map<String, Integer> firstMatches;
+  private DeleteQuery.Matches matches = DeleteQuery.Matches.UNKNOWN;
 
   /** Call on the loop. */
   LaterDeletes(Leader leader, Part part, Dates dates) {
@@ -35,6 +51,9 @@ final class LaterDeletes {
     index = leader.member.host.map.index(part.indexId());
     matcher = leader.member.host.parts.matcher();
     WriteOp.Arrival first = firstThatYields(part);
+    if (first != null && first.start() != null) {
+      leader.member.deletes.keepForTask(leader.member.host.now());
+    }
     deletes = first == null ? List.of() : after(first, leader);
   }
 
@@ -63,15 +82,16 @@ final class LaterDeletes {
                 new Later(
                     Asked.by(
                         leader.groupTime(each.askedNanos()), each.router(), each.routerNanos()),
+                    each.date(),
                     each.query()))
-        .filter(each -> !asked.mayFollow(each.asked))
+        .filter(each -> !each.mayPrecede(request, asked))
         .toList();
   }
 
   /** Call off the loop. */
   void runQueries() {
     if (index != null && !deletes.isEmpty()) {
-      firstMatches =
+      matches =
           matcher.firstMatches(
               index,
               deletes.stream().map(Later::query).toList(),
@@ -95,11 +115,18 @@ final class LaterDeletes {
           .allMatch(each -> !each.query.mayHaveName(missing.name()) || asked.mayFollow(each.asked));
     }
     // A question stands for a write whose listing is not here.
-    int first =
-        firstMatches == null || op.onlyAsks()
-            ? 0
-            : firstMatches.getOrDefault(op.id(), deletes.size());
+    int first = op.onlyAsks() ? 0 : matches.firstPossible(op.id());
     return first >= deletes.size()
         || deletes.stream().skip(first).allMatch(each -> asked.mayFollow(each.asked));
+  }
+
+  /** Whether one of them came after a task, and would surely have dealt with this write of it. */
+  boolean surelyUndo(WriteOp op, WriteOp.Arrival request, Stamps start) {
+    Integer first = op.onlyAsks() ? null : matches.first().get(op.id());
+    Later later = first == null ? null : deletes.get(first);
+    // A script has had its way with a stored listing, but has not stored one that is yet to come.
+    return later != null
+        && later.follows(request, start)
+        && !(op.isCopy() && later.query.scripted());
   }
 }

@@ -10,6 +10,7 @@ import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.GroupTime;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.Timing;
@@ -114,7 +115,9 @@ public final class Leader implements Leading {
     absent = new AbsentIndexes(this);
     missed = new MissedIds(this);
     lastWrites = new LastWrites(log.lastMarks().clockNanos());
-    member.deletes.assumeUntold(indexesThatMayHaveHadDeletes());
+    member.deletes.assumeUntold(
+        indexesThatMayHaveHadDeletes(),
+        nanos -> new GroupTime(member.group().epoch(), groupTime(nanos)));
     joins = new Joins(member);
     moves = new Moves(member, this);
     upkeep = new Upkeep(member, this, moves);

@@ -53,7 +53,7 @@ final class MissedIds {
   MissedIds(Leader leader) {
     this.leader = leader;
     long nowNanos = leader.member.host.now();
-    for (DeleteAge age : leader.member.deletes.ages(nowNanos)) {
+    for (DeleteAge age : leader.member.deletes.ages(nowNanos, Long.MAX_VALUE)) {
       if (age.indexId() < 0) {
         forget(~age.indexId(), asNote(leader.groupTime(nowNanos - age.nanos()), Stamps.NONE));
       }

@@ -246,7 +246,7 @@ final class Sequencer {
     }
     if (verdict == Verdict.LATE) {
       refused.add(op.chain());
-      return Receipt.Item.LATE;
+      return order.isSurelyLate(op, footprint) ? Receipt.Item.SURELY_LATE : Receipt.Item.LATE;
     }
     if (op.condition() instanceof Condition.Unchanged) {
       touch(op, before);

@@ -161,7 +161,7 @@ public record Rewrites(
             return null;
           }
           boolean touched = Versions.isTouchedSince(start, stored);
-          if (touched && Versions.mayPrecede(start, stored)) {
+          if (touched && Versions.mayPrecede(start, stored.stamps())) {
             throw ApiException.unanswered(
                 "[%s] was kept: the request was held up for too long to tell whether it came before the last write. Send it again"
                     .formatted(hit.id()));

@@ -267,7 +267,13 @@ public final class ByQuery implements TaskWork {
         .map(
             source ->
                 new Refresher.Delete(
-                    source.index().id(), DeleteQueries.of(source.index().info(), fenced(source))))
+                    source.index().id(),
+                    DeleteQueries.of(
+                        source.index().info(),
+                        fenced(source),
+                        source.isClosed(),
+                        request.script() != null,
+                        indexes.groupCount())))
         .toList();
   }
 

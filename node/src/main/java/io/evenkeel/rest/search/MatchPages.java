@@ -15,6 +15,7 @@ import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.index.Replanning;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -165,6 +167,15 @@ record MatchPages(
         PLANS.encode(
             new Plan(plan.query(), plan.postFilter(), plan.sort(), List.of(), 0, false, List.of()));
     return Hashes.of(bytes, 0, bytes.length);
+  }
+
+  /** Whether no new field can change which listings match. */
+  boolean isClosed() {
+    var open = new AtomicBoolean(index.fence() != null && index.fence().hasFilter());
+    Schema watched = index.schema().watched(() -> open.set(true));
+    var seen = new OpenIndex(index.info(), watched, index.filter(), index.fence());
+    var _ = parse(searcher.parser(seen, new NoStatistics(), nowMillis), body);
+    return !open.get();
   }
 
   /**

@@ -7,13 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A reindex's destination is sent a delete by query of ids that nobody has. */
+/** A reindex's destination is sent a write by query, while it runs or just before. */
 class ReindexBesideDeletesTest {
   private static final int LISTINGS = 60;
 
@@ -23,20 +25,79 @@ class ReindexBesideDeletesTest {
   }
 
   @Test
-  @KnownBug(value = "unrelated-delete-empties-a-reindex", failsAt = "the copies")
   void howeverLargeTheDeletesQueryIs() {
     reindexBesideADeleteOf(600);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"{'ids': {'values': ['x']}}", "{'match': {'title': 'vet'}}"})
+  void orIfANewFieldFollowsIt(String query) {
+    reindexBeside(
+        words -> {
+          delete(words, query);
+          words.ask("PUT /b/_doc/other {'campaign': 1}");
+        },
+        ReindexBesideDeletesTest::assertAllAreCopied);
+  }
+
   @Test
-  @KnownBug(value = "restart-redates-an-earlier-delete", failsAt = "the copies")
-  void soItDoesAfterAnEarlierDeleteThoughAServerRestarts() {
+  void orIfEachServerRestartsInTurn() {
+    reindexBeside(
+        words -> {
+          purge(words, 600);
+          for (ServerProcess server : words.servers()) {
+            server.kill();
+            words.run().pass(3);
+            server.start();
+            words.run().pass(12);
+          }
+        },
+        ReindexBesideDeletesTest::assertAllAreCopied);
+  }
+
+  @Test
+  void whatALaterDeleteMatchesIsAConflict() {
+    reindexBeside(
+        words -> delete(words, "{'match': {'title': 'cook'}}"),
+        reindex -> {
+          JsonNode done = reindex.get().json();
+          assertThat(done.path("failures")).isEmpty();
+          assertThat(done.path("version_conflicts").asInt()).isEqualTo(LISTINGS - 10);
+        });
+  }
+
+  @Test
+  void aQueryThatANewFieldMayHaveChangedFailsTheTask() {
+    reindexBeside(
+        words -> {
+          delete(words, "{'term': {'campaign': 2}}");
+          words.ask("PUT /b/_doc/other {'campaign': 1}");
+        },
+        ReindexBesideDeletesTest::assertItFails);
+  }
+
+  @Test
+  void soDoesAScriptThatWouldHaveEditedTheCopies() {
+    reindexBeside(
+        words -> words.ask("POST /b/_update_by_query {'script': 'ctx._source.seen = true'}"),
+        ReindexBesideDeletesTest::assertItFails);
+  }
+
+  private static void assertItFails(Supplier<Answer> reindex) {
+    JsonNode done = reindex.get().json();
+    assertThat(done.path("version_conflicts").asInt(-1)).as("%s", done).isZero();
+    assertThat(done.at("/failures/0/cause/reason").asText()).contains("may have come after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'ids': {'values': ['x']}}", "{'match_all': {}}"})
+  void allAreCopiedAfterAnEarlierDeleteThoughAServerRestarts(String query) {
     Words.play(
         3,
         3,
         words -> {
           prepare(words);
-          purge(words, 1);
+          delete(words, query);
           Supplier<Answer> reindex = reindex(words, 1, 1);
           words.run().pass(2);
           ServerProcess restarted = words.servers().getFirst();
@@ -55,16 +116,20 @@ class ReindexBesideDeletesTest {
   }
 
   private static void reindexBesideADeleteOf(int count) {
+    reindexBeside(words -> purge(words, count), ReindexBesideDeletesTest::assertAllAreCopied);
+  }
+
+  private static void reindexBeside(Consumer<Words> other, Consumer<Supplier<Answer>> check) {
     Words.play(
         3,
         3,
         words -> {
           prepare(words);
-          Supplier<Answer> reindex = reindex(words, 0, 10);
+          Supplier<Answer> reindex = reindex(words, 0, 1);
           words.run().pass(2);
-          purge(words, count);
+          other.accept(words);
 
-          assertAllAreCopied(reindex);
+          check.accept(reindex);
         });
   }
 
@@ -84,9 +149,11 @@ class ReindexBesideDeletesTest {
 
   private static void purge(Words words, int count) {
     String ids = new Random(1).longs(count).mapToObj("'%x'"::formatted).collect(joining(","));
-    JsonNode reply =
-        words.ask("POST /b/_delete_by_query {'query': {'ids': {'values': [%s]}}}".formatted(ids));
-    assertThat(reply.path("deleted").asInt(-1)).isZero();
+    assertThat(delete(words, "{'ids': {'values': [%s]}}".formatted(ids))).isZero();
+  }
+
+  private static int delete(Words words, String query) {
+    return words.ask("POST /b/_delete_by_query {'query': " + query + "}").path("deleted").asInt(-1);
   }
 
   private static void assertAllAreCopied(Supplier<Answer> reindex) {
