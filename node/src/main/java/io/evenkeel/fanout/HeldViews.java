@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.store.Cut;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -67,9 +68,9 @@ final class HeldViews {
   }
 
   /** As {@link ShareIndex#open}, unless the hold has a view of the same shares. */
-  Loan open(long indexId, ClusterMap asOf, List<Share> shares, Hold hold) {
+  Loan open(long indexId, ClusterMap asOf, List<Share> shares, Cut cut, Hold hold) {
     if (hold.isNone()) {
-      return new Loan(index.open(indexId, asOf, shares), null);
+      return new Loan(index.open(indexId, asOf, shares, cut), null);
     }
     var key = new Key(hold.id(), asOf.version(), Set.copyOf(shares));
     Loan earlier = idle.remove(key);
@@ -78,7 +79,7 @@ final class HeldViews {
       expiry.cancel();
     }
     return new Loan(
-        earlier == null ? index.open(indexId, asOf, shares) : earlier.view,
+        earlier == null ? index.open(indexId, asOf, shares, cut) : earlier.view,
         hold.last() ? null : key);
   }
 }

@@ -4,6 +4,7 @@ import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.store.Cut;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,14 @@ public interface ShareIndex {
   interface Snapshot extends AutoCloseable {
     /** The groups that were asked for and are left out. */
     List<Integer> refused();
+
+    /**
+     * Up to where it may show the edits of a group that was asked for. That is past the cut if the
+     * index cannot leave them out.
+     */
+    default Cut shown(int group) {
+      return Cut.NONE;
+    }
 
     /** Starts to read what it must have from the disk. Null if there is nothing to wait for. */
     default @Nullable CompletableFuture<?> pageIn() {
@@ -42,7 +51,7 @@ public interface ShareIndex {
   }
 
   /** Opens the shares, which may be of several owners, as they are at that version of the map. */
-  Snapshot open(long indexId, ClusterMap asOf, List<Share> shares);
+  Snapshot open(long indexId, ClusterMap asOf, List<Share> shares, Cut cut);
 
   /** Blocks for the moment that an index which has just been created takes to be ready. */
   default void awaitNew(long indexId) {}

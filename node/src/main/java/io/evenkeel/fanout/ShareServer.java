@@ -87,6 +87,7 @@ public final class ShareServer {
   private record Visit(
       AskShares ask,
       ClusterMap asOf,
+      ShareGuard.Pass pass,
       Desk desk,
       Deadline deadline,
       RecentAnswers.Known known,
@@ -158,10 +159,12 @@ public final class ShareServer {
   private CompletableFuture<Reply> reply(
       AskShares ask, ClusterMap asOf, Desk desk, Deadline deadline, FrameTimes times) {
     times.waitedFor(Cause.MAP);
+    ShareGuard.Pass pass = guard.pass(ask.frame().indexId(), asOf);
     RecentAnswers.Entry entry = desk.recent.entryFor(ask);
     return entry
         .begin()
-        .thenCompose(known -> confirmAndQueue(new Visit(ask, asOf, desk, deadline, known, times)))
+        .thenCompose(
+            known -> confirmAndQueue(new Visit(ask, asOf, pass, desk, deadline, known, times)))
         .whenComplete((answered, _) -> entry.end(answered))
         .thenApply(
             answered ->
@@ -187,9 +190,7 @@ public final class ShareServer {
   /** Gives null for a refusal, as the next steps do. */
   private CompletableFuture<@Nullable Answered> confirmAndQueue(Visit visit) {
     visit.times.waitedFor(Cause.QUEUE);
-    long indexId = visit.ask.frame().indexId();
-    return Verdicts.passing(
-            visit.ask.shares(), it -> guard.confirm(it.group(), it.owner(), indexId, visit.asOf))
+    return Verdicts.passing(visit.ask.shares(), it -> visit.pass.confirm(it.group(), it.owner()))
         .thenCompose(confirmed -> queue(visit, confirmed));
   }
 
@@ -245,7 +246,7 @@ public final class ShareServer {
       return completedFuture(null);
     }
     long indexId = visit.ask.frame().indexId();
-    HeldViews.Loan loan = views.open(indexId, visit.asOf, shares, visit.ask.hold());
+    HeldViews.Loan loan = views.open(indexId, visit.asOf, shares, visit.pass, visit.ask.hold());
     CompletableFuture<?> pagedIn = loan.view.pageIn();
     if (pagedIn != null) {
       Set<Integer> pagedOut = loan.view.pagedOutOwners();
@@ -267,7 +268,8 @@ public final class ShareServer {
                   : shares.stream().filter(share -> !refused.contains(share.group())).toList();
           var uncleared =
               Verdicts.open(
-                  searched, it -> guard.clear(it.group(), it.owner(), indexId, visit.asOf));
+                  searched,
+                  it -> visit.pass.clear(it.group(), it.owner(), loan.view.shown(it.group())));
           return run(visit, loan.view, searched)
               .thenApply(
                   answers -> {

@@ -1,6 +1,7 @@
 package io.evenkeel.replication;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.store.Cut;
 import java.util.concurrent.CompletableFuture;
 
 /** Says whether this server's index may answer for a group. Cheap and thread-safe. */
@@ -30,21 +31,44 @@ public interface ShareGuard {
     return false;
   }
 
-  /**
-   * Completes with whether {@link #canAnswer} takes account of every edit of that owner's share
-   * that any reply has shown so far. Ask once, when a search has come, and refuse the share if not.
-   * If the index trails an edit, it may wait for another member, or for the index.
-   */
-  default CompletableFuture<Boolean> confirm(int group, int owner, long indexId, ClusterMap asOf) {
-    return YES;
+  /** Begins a search that has just come. */
+  default Pass pass(long indexId, ClusterMap asOf) {
+    return Pass.FREE;
   }
 
   /**
-   * Completes with whether no member will answer any more without the edits that the index now has
-   * of that share. Ask after opening the index, hold the answer until then, and refuse the share if
-   * not. An owner does not wait for its own listings.
+   * Keeps one search from going back on any reply, and any later one from going back on it. Confirm
+   * each share, open the index at this cut, clear each share, and have the answer kept for {@link
+   * #earlyNanos}. Refuse a share that is not confirmed, or not cleared.
    */
-  default CompletableFuture<Boolean> clear(int group, int owner, long indexId, ClusterMap asOf) {
-    return YES;
+  interface Pass extends Cut {
+    Pass FREE = new Pass() {};
+
+    /**
+     * Completes with whether the cut and {@link #canAnswer} take account of every edit of that
+     * owner's share that any reply had shown when the search came. It may wait for another member,
+     * or for the index.
+     */
+    default CompletableFuture<Boolean> confirm(int group, int owner) {
+      return YES;
+    }
+
+    @Override
+    default long of(int group) {
+      return Long.MAX_VALUE;
+    }
+
+    /**
+     * Completes with whether no member will answer without the share's edits that the opened index
+     * shows, once {@link #earlyNanos} have passed.
+     */
+    default CompletableFuture<Boolean> clear(int group, int owner, Cut shown) {
+      return YES;
+    }
+
+    /** How long from now the answer may not be shown. Ask when its shares are cleared. */
+    default long earlyNanos() {
+      return 0;
+    }
   }
 }

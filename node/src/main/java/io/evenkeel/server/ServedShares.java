@@ -10,6 +10,7 @@ import io.evenkeel.pinned.PinnedSearch;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.store.Cut;
 import io.evenkeel.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -76,7 +77,7 @@ final class ServedShares implements ShareIndex {
   }
 
   @Override
-  public Snapshot open(long indexId, ClusterMap asOf, List<Share> shares) {
+  public Snapshot open(long indexId, ClusterMap asOf, List<Share> shares, Cut cut) {
     return new Opened(index.open(indexId, asOf, shares), pinned, indexId, asOf, shares);
   }
 

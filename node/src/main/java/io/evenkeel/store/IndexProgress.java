@@ -87,6 +87,13 @@ public interface IndexProgress {
     return 0;
   }
 
+  /**
+   * From now on the indexes remember what each edit after that cut has replaced, so that a search
+   * can leave the edit out. The cut moves on. An index that cannot leave an edit out says that it
+   * shows it, so this affects only speed.
+   */
+  default void keepReplacedAfter(Cut cut) {}
+
   /** Runs the task, on any thread, whenever a position advances or the index keeps up again. */
   void onProgress(Runnable task);
 }

@@ -71,7 +71,7 @@ class CoveredFacetsTest {
           node,
           node.calls(),
           maps,
-          (_, _, shares) -> new Tagged(shares, values),
+          (_, _, shares, _) -> new Tagged(shares, values),
           (_, _, _) -> server.id() != 0,
           new ShareServer.Threads(node, node));
     }

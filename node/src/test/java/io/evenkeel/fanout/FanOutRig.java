@@ -20,6 +20,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.search.PlanCost;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.store.Cut;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,15 +110,18 @@ final class FanOutRig {
             }
 
             @Override
-            public CompletableFuture<Boolean> confirm(
-                int group, int owner, long index, ClusterMap asOf) {
-              return confirmations.getOrDefault(id, YES);
-            }
+            public Pass pass(long index, ClusterMap asOf) {
+              return new Pass() {
+                @Override
+                public CompletableFuture<Boolean> confirm(int group, int owner) {
+                  return confirmations.getOrDefault(id, YES);
+                }
 
-            @Override
-            public CompletableFuture<Boolean> clear(
-                int group, int owner, long index, ClusterMap asOf) {
-              return owner == id ? YES : clearances.getOrDefault(group, YES);
+                @Override
+                public CompletableFuture<Boolean> clear(int group, int owner, Cut shown) {
+                  return owner == id ? YES : clearances.getOrDefault(group, YES);
+                }
+              };
             }
           };
       ShareServer.serve(
@@ -125,7 +129,7 @@ final class FanOutRig {
           node,
           node.calls(),
           maps,
-          (_, _, shares) -> open(id, shares),
+          (_, _, shares, _) -> open(id, shares),
           guard,
           new ShareServer.Threads(searching, searching, 1, () -> idle));
     }

@@ -9,6 +9,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.store.Cut;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +25,7 @@ class HeldViewsTest {
   private final SimWorld world = new SimWorld(1);
   private final Set<ShareIndex.Snapshot> open = new HashSet<>();
   private final HeldViews views =
-      new HeldViews(world.boot(new Address("server", 1)), (_, _, _) -> new Counted());
+      new HeldViews(world.boot(new Address("server", 1)), (_, _, _, _) -> new Counted());
 
   @Test
   void aHoldHasOneViewUntilItsLastFrame() {
@@ -52,7 +53,7 @@ class HeldViewsTest {
 
   @Test
   void aViewWhoseAnswersDidNotStandIsNotKept() {
-    views.open(1, ClusterMap.EMPTY, SHARES, HOLD).close();
+    views.open(1, ClusterMap.EMPTY, SHARES, Cut.NONE, HOLD).close();
 
     assertThat(open).isEmpty();
   }
@@ -99,7 +100,7 @@ class HeldViewsTest {
   }
 
   private ShareIndex.Snapshot answer(List<Share> shares, Hold hold) {
-    try (var loan = views.open(1, ClusterMap.EMPTY, shares, hold)) {
+    try (var loan = views.open(1, ClusterMap.EMPTY, shares, Cut.NONE, hold)) {
       loan.answered();
       return loan.view;
     }

@@ -19,6 +19,7 @@ import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.store.Cut;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.MemoryDisk;
 import io.evenkeel.wire.Codec;
@@ -208,8 +209,8 @@ final class Rig {
     Group group = asOf.groupOf(Hashes.of(id));
     int owner = requireNonNull(stored(server, id)).owner().at(group.generation());
     ShareGuard guard = server(server).replication();
-    return guard
-        .confirm(group.id(), owner, indexId(), asOf)
+    ShareGuard.Pass pass = guard.pass(indexId(), asOf);
+    return pass.confirm(group.id(), owner)
         .thenCompose(
             confirmed -> {
               if (!confirmed || !guard.canAnswer(group.id(), indexId(), asOf.version())) {
@@ -221,8 +222,7 @@ final class Rig {
                       .map(listing -> text(new ReadResult.Found(listing)))
                       .findAny()
                       .orElse("absent");
-              return guard
-                  .clear(group.id(), owner, indexId(), asOf)
+              return pass.clear(group.id(), owner, Cut.NONE)
                   .thenApply(cleared -> cleared ? found : "refused");
             });
   }

@@ -89,7 +89,7 @@ class CostlyMatchesTest {
           node,
           node.calls(),
           maps,
-          (_, _, _) -> new Wide(),
+          (_, _, _, _) -> new Wide(),
           (_, _, _) -> true,
           threads);
     }

@@ -110,7 +110,7 @@ final class LoadRig {
           node,
           node.calls(),
           maps,
-          (_, _, shares) -> open(server.id(), shares),
+          (_, _, shares, _) -> open(server.id(), shares),
           (_, _, _) -> true,
           new ShareServer.Threads(searching, _ -> {}));
     }

@@ -167,7 +167,7 @@ abstract class LopsidedCluster {
           node,
           node.calls(),
           maps,
-          (_, _, shares) -> {
+          (_, _, shares, _) -> {
             plansRunOnServerOne += server.id() == 1 && shares.size() > 3 ? 1 : 0;
             return new Matches(
                 shares.getFirst().owner() == 0 ? views.get() : LopsidedCluster::noMatches);

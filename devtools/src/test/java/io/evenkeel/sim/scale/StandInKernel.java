@@ -9,6 +9,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.store.Cut;
 import io.evenkeel.tools.corpus.Advert;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -26,7 +27,7 @@ record StandInKernel(
   private static final int STANDBY_SHELVES = 4;
 
   @Override
-  public Snapshot open(long indexId, ClusterMap asOf, List<Share> shares) {
+  public Snapshot open(long indexId, ClusterMap asOf, List<Share> shares, Cut cut) {
     scheduler.charge(Cost.FRAME, 1);
     long covered = shares.stream().filter(share -> share.owner() != self).count();
     long shelves =

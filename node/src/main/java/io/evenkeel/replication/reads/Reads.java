@@ -23,6 +23,7 @@ import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.SearchedShare;
 import io.evenkeel.replication.member.Standing;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.store.Cut;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.Listing;
@@ -98,17 +99,22 @@ public final class Reads implements ShareGuard {
   }
 
   @Override
-  public CompletableFuture<Boolean> confirm(int group, int owner, long indexId, ClusterMap asOf) {
-    var share = SearchedShare.of(group, owner, indexId, asOf);
-    return all(
-        copiesOf(group, asOf),
-        each -> each.leased(host.now()) ? each.trailing().confirm(each, share) : NO);
-  }
+  public Pass pass(long indexId, ClusterMap asOf) {
+    return new Pass() {
+      @Override
+      public CompletableFuture<Boolean> confirm(int group, int owner) {
+        var share = SearchedShare.of(group, owner, indexId, asOf);
+        return all(
+            copiesOf(group, asOf),
+            each -> each.leased(host.now()) ? each.trailing().confirm(each, share) : NO);
+      }
 
-  @Override
-  public CompletableFuture<Boolean> clear(int group, int owner, long indexId, ClusterMap asOf) {
-    var share = SearchedShare.of(group, owner, indexId, asOf);
-    return all(copiesOf(group, asOf), each -> each.clearance().await(share));
+      @Override
+      public CompletableFuture<Boolean> clear(int group, int owner, Cut shown) {
+        var share = SearchedShare.of(group, owner, indexId, asOf);
+        return all(copiesOf(group, asOf), each -> each.clearance().await(share));
+      }
+    };
   }
 
   private static CompletableFuture<Boolean> all(

@@ -270,13 +270,8 @@ public final class Replication implements ShareGuard, Mover {
   }
 
   @Override
-  public CompletableFuture<Boolean> confirm(int group, int owner, long indexId, ClusterMap asOf) {
-    return reads.confirm(group, owner, indexId, asOf);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> clear(int group, int owner, long indexId, ClusterMap asOf) {
-    return reads.clear(group, owner, indexId, asOf);
+  public Pass pass(long indexId, ClusterMap asOf) {
+    return reads.pass(indexId, asOf);
   }
 
   @Override

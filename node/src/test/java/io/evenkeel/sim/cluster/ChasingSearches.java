@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.replication.ShareGuard;
+import io.evenkeel.store.Cut;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
@@ -58,7 +59,7 @@ final class ChasingSearches {
     private final Group group;
     private final int owner;
     private final ServerProcess server;
-    private final ShareGuard guard;
+    private final ShareGuard.Pass pass;
     private final Map<String, Integer> floors;
 
     Visit(Ledger ledger, ClusterMap asOf, Group group, int owner, ServerProcess server) {
@@ -67,7 +68,7 @@ final class ChasingSearches {
       this.group = group;
       this.owner = owner;
       this.server = server;
-      guard = server.run().replication();
+      pass = server.run().replication().pass(ledger.indexId, asOf);
       floors = ids().stream().collect(toMap(each -> each.id, IdHistory::floor));
     }
 
@@ -76,14 +77,14 @@ final class ChasingSearches {
     }
 
     void start() {
-      ifPassed(guard.confirm(group.id(), owner, ledger.indexId, asOf), this::search);
+      ifPassed(pass.confirm(group.id(), owner), this::search);
     }
 
     private void search() {
       if (server.answers(ledger, group.id(), asOf)) {
         List<Listing> hits =
             server.run().index().searchable(group.id(), ledger.indexId, asOf.ranges());
-        ifPassed(guard.clear(group.id(), owner, ledger.indexId, asOf), () -> show(hits));
+        ifPassed(pass.clear(group.id(), owner, Cut.NONE), () -> show(hits));
       }
     }
 

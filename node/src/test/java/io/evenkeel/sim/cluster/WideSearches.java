@@ -131,7 +131,7 @@ final class WideSearches {
         node,
         node.calls(),
         server.maps,
-        (_, _, shares) -> new Shares(shares),
+        (_, _, shares, _) -> new Shares(shares),
         run.replication(),
         new ShareServer.Threads(node, node));
   }
