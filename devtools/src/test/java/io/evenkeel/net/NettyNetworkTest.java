@@ -76,6 +76,32 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aMessageThatMayWaitLeavesWithTheNextOnItsConnectionOrInItsTime() throws Exception {
+    record Note(int number) implements Message {}
+    Calls asker = start("c", ADDRESSES.next());
+    Address other = start("c", ADDRESSES.next()).self();
+    var notes = new LinkedBlockingQueue<Integer>();
+    networks.getLast().listen(Note.class, Runnable::run, (_, note) -> notes.add(note.number));
+    asker.call(other, new Echo(new byte[1], false), PATIENT).join();
+    NettyNetwork network = networks.getFirst();
+
+    network.sendWithin(Duration.ofHours(1), other, new Note(1));
+    asker.call(other, new Echo(new byte[1], true), PATIENT).join();
+    assertThat(notes).isEmpty();
+    asker.call(other, new Echo(new byte[1], false), PATIENT).join();
+    assertThat(notes.poll()).isEqualTo(1);
+
+    network.sendWithin(Duration.ofHours(1), other, new Note(2));
+    for (int number = 3; number < 6; number++) {
+      network.sendWithin(Duration.ofMillis(5), other, new Note(number));
+      if (number == 3) {
+        assertThat(notes.poll(1, TimeUnit.MINUTES)).isEqualTo(2);
+      }
+      assertThat(notes.poll(1, TimeUnit.MINUTES)).isEqualTo(number);
+    }
+  }
+
+  @Test
   void messagesAndTheirBytesAreCountedByWhatTheyCarry() throws IOException {
     record Question(byte[] bytes) implements NodeRequest<Echo> {}
     Calls asked = start("c", ADDRESSES.next());

@@ -49,8 +49,11 @@ final class Connection extends ByteToMessageDecoder {
   /** What is left of a frame that is not held. */
   private int bytesToSkip;
 
-  // Changed under this lock. While frames wait and the connection is open, a flush is on its way.
+  // Changed under this lock. While frames wait and the connection is open, a flush is on its way
+  // or they linger.
   private List<byte[]> waiting = new ArrayList<>();
+  private boolean flushDue;
+  private boolean lingers;
   private volatile long waitingBytes;
   private volatile @Nullable ChannelHandlerContext open;
 
@@ -66,13 +69,22 @@ final class Connection extends ByteToMessageDecoder {
     return dialled && System.nanoTime() - createdNanos < CROSSING_NANOS;
   }
 
-  void send(Message message) {
+  /** The message may wait for another for that long. */
+  void send(Message message, long lingerNanos) {
     byte[] frame = network.level().encode(message);
     MessageCounts.SENT.add(message, frame.length);
     usedNanos = System.nanoTime();
-    ChannelHandlerContext idle = queue(frame);
+    ChannelHandlerContext idle = queue(frame, lingerNanos);
     if (idle != null) {
       Burst.wake(() -> flushSoon(idle));
+    }
+  }
+
+  /** Sends the messages that linger. */
+  void hurry() {
+    ChannelHandlerContext idle = orderFlush();
+    if (idle != null) {
+      flushSoon(idle);
     }
   }
 
@@ -91,14 +103,26 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  /** Returns the context to flush, unless a flush is on its way or there is none yet. */
-  private synchronized @Nullable ChannelHandlerContext queue(byte[] frame) {
+  /** Returns the context to flush, if the caller must see to that. */
+  private synchronized @Nullable ChannelHandlerContext queue(byte[] frame, long lingerNanos) {
     if (!network.unsent.admits(unsentBytes(), frame.length)) {
       return null;
     }
     waitingBytes += Integer.BYTES + frame.length;
     waiting.add(frame);
-    return waiting.size() == 1 ? open : null;
+    if (lingerNanos <= 0 || flushDue || open == null || waitingBytes > JOINED_BYTES) {
+      return orderFlush();
+    }
+    lingers = true;
+    network.lingering.add(this, lingerNanos);
+    return null;
+  }
+
+  /** Returns the context to flush, unless a flush is on its way or there is none yet. */
+  private synchronized @Nullable ChannelHandlerContext orderFlush() {
+    boolean wasDue = flushDue;
+    flushDue = true;
+    return wasDue ? null : open;
   }
 
   /** What waits here and in the channel, which counts up to {@link #MAX_BYTES}. */
@@ -118,6 +142,11 @@ final class Connection extends ByteToMessageDecoder {
       frames = waiting;
       bytes = waitingBytes;
       waiting = new ArrayList<>();
+      flushDue = false;
+      if (lingers) {
+        lingers = false;
+        network.lingering.remove(this);
+      }
     }
     if (bytes > JOINED_BYTES) {
       for (byte[] frame : frames) {

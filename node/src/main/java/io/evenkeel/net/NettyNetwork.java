@@ -47,6 +47,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   private final EventLoopGroup liveness = Sockets.threads("liveness", 1);
   private final Map<PeerLane, Connection> connections = new ConcurrentHashMap<>();
   final Unsent unsent = new Unsent(connections.values());
+  final Lingering lingering;
   final Arriving arriving = new Arriving();
   private final Map<Address, Long> failedAtNanos = new ConcurrentHashMap<>();
 
@@ -54,6 +55,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
       throws IOException {
     threads = Sockets.threads("network", threadCount);
     threadsInOrder = Stream.generate(threads::next).limit(threadCount).toList();
+    lingering = new Lingering(threadsInOrder.getFirst());
     this.idlePeriod = idlePeriod;
     this.clusterId = clusterId;
     self = node.address();
@@ -119,6 +121,11 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
 
   @Override
   public void send(Address to, Message message) {
+    sendWithin(Duration.ZERO, to, message);
+  }
+
+  @Override
+  public void sendWithin(Duration most, Address to, Message message) {
     if (threads.isShuttingDown()) {
       return;
     }
@@ -127,7 +134,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     } else {
       connections
           .computeIfAbsent(new PeerLane(to, PeerLane.Kind.of(message)), this::dial)
-          .send(message);
+          .send(message, most.toNanos());
     }
   }
 

@@ -2,6 +2,7 @@ package io.evenkeel.runtime;
 
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.MalformedException;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -69,12 +70,17 @@ public final class DetourNetwork implements Network {
 
   @Override
   public void send(Address to, Message message) {
+    sendWithin(Duration.ZERO, to, message);
+  }
+
+  @Override
+  public void sendWithin(Duration most, Address to, Message message) {
     String host = to.host();
     int separator = host.indexOf(SEPARATOR);
     int colon = separator < 0 ? -1 : host.lastIndexOf(':', separator);
     if (colon < 0) {
       if (!gate.holds(to, to, message)) {
-        direct.send(to, message);
+        direct.sendWithin(most, to, message);
       }
       return;
     }

@@ -1,5 +1,6 @@
 package io.evenkeel.runtime;
 
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -19,6 +20,14 @@ public interface Network {
 
   /** Sends without blocking. The message must not change afterwards. A node may send to itself. */
   void send(Address to, Message message);
+
+  /**
+   * The same, but the message may wait that long for the next one on its connection, and then
+   * shares its packet. A packet costs both ends far more than a small message does.
+   */
+  default void sendWithin(Duration most, Address to, Message message) {
+    send(to, message);
+  }
 
   /**
    * Hands each message of a record class, or of every record under a sealed interface, to the

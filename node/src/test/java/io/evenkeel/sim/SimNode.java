@@ -1,5 +1,6 @@
 package io.evenkeel.sim;
 
+import io.evenkeel.net.PeerLane;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.DetourNetwork;
@@ -8,6 +9,10 @@ import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Receivers;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -21,6 +26,7 @@ public final class SimNode extends Receivers implements Loop {
   private final Address address;
   private final RandomGenerator random;
   private final Queue<Runnable> due = new ArrayDeque<>();
+  private final Map<PeerLane, List<Message>> lingering = new HashMap<>();
   private final DetourNetwork network;
   private final Calls calls;
   private SimThreads threads;
@@ -165,6 +171,35 @@ public final class SimNode extends Receivers implements Loop {
 
   @Override
   public void send(Address to, Message message) {
+    if (!lingering.isEmpty()) {
+      List<Message> waiting = lingering.remove(new PeerLane(to, PeerLane.Kind.of(message)));
+      if (waiting != null) {
+        waiting.forEach(each -> transmit(to, each));
+      }
+    }
+    transmit(to, message);
+  }
+
+  /** It waits for all of that time, unless another follows on its connection. */
+  @Override
+  public void sendWithin(Duration most, Address to, Message message) {
+    if (!most.isPositive()) {
+      send(to, message);
+      return;
+    }
+    var lane = new PeerLane(to, PeerLane.Kind.of(message));
+    List<Message> waiting = lingering.computeIfAbsent(lane, _ -> new ArrayList<>());
+    waiting.add(message);
+    schedule(
+        most,
+        () -> {
+          if (lingering.remove(lane, waiting)) {
+            waiting.forEach(each -> transmit(to, each));
+          }
+        });
+  }
+
+  private void transmit(Address to, Message message) {
     if (alive) {
       sent++;
       world.transmit(this, to, message, busyForNanos());

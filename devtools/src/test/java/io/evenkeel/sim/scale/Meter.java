@@ -77,6 +77,8 @@ final class Meter {
       var nodes = new Role(role, figures, seconds);
       nodes.add("messages/s", port -> port.traffic, traffic -> (double) traffic.messages);
       nodes.add("kB/s", port -> port.traffic, traffic -> traffic.bytes / 1e3);
+      nodes.add("packets-sent/s", port -> port.packets, Long::doubleValue);
+      nodes.add("wake-ups/s", port -> port.node.pools, pool -> (double) pool.wakeUps);
       nodes.add("cpu-ms/s", port -> port.node.pools, pool -> pool.busyNanos / 1e6);
       nodes.addThreads();
     }
@@ -113,7 +115,11 @@ final class Meter {
     firstVersion = seen.version();
     for (Port port : cluster.ports) {
       port.traffic.clear();
-      port.node.pools.values().forEach(pool -> pool.busyNanos = 0);
+      port.packets.clear();
+      for (Pool pool : port.node.pools.values()) {
+        pool.busyNanos = 0;
+        pool.wakeUps = 0;
+      }
       port.node.machine.tunnel.forEach(thread -> thread.busyNanos = 0);
     }
   }

@@ -17,6 +17,8 @@ final class Pool implements Executor {
   /** The CPU time that its threads have had since this was last reset. */
   long busyNanos;
 
+  long wakeUps;
+
   private final Machine machine;
   private final Scheduler scheduler;
   private final int niceness;
@@ -61,6 +63,7 @@ final class Pool implements Executor {
       Worker thread = idle.pop();
       thread.next = tasks.remove();
       thread.owedNanos = (long) (machine.slowness() * scheduler.nanos(Cost.WAKE_UP));
+      wakeUps++;
       machine.wake(thread);
     }
   }

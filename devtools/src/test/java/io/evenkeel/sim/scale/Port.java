@@ -7,9 +7,11 @@ import io.evenkeel.runtime.MessageTypes;
 import io.evenkeel.runtime.Receivers;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -19,6 +21,15 @@ import java.util.Map;
  */
 final class Port extends Receivers {
   private static final Codec<Message> MESSAGES = Codec.of(Message.class);
+
+  /** How long Linux keeps an acknowledgement back, for data on which it could ride. */
+  private static final long ACK_DELAY_NANOS = Duration.ofMillis(40).toNanos();
+
+  /** The messages that wait for one connection. */
+  private static final class Packet {
+    final List<Sized> messages = new ArrayList<>(2);
+    boolean leaving;
+  }
 
   /** Messages and their bytes, sent plus received. */
   static final class Traffic {
@@ -57,12 +68,16 @@ final class Port extends Receivers {
   /** By type of message. */
   final Map<String, Traffic> traffic = new HashMap<>();
 
+  /** The packets sent, by lane. Bare acknowledgements are not charged: fitted costs have them. */
+  final Map<String, Long> packets = new HashMap<>();
+
+  private final Map<PeerLane, Object> unacknowledged = new HashMap<>();
   private final Switch network;
   private final Address address;
   private final Scheduler scheduler;
   private final List<Pool> threads = new ArrayList<>();
   private final Pool liveness;
-  private final Map<PeerLane, List<Sized>> unsent = new HashMap<>();
+  private final Map<PeerLane, Packet> unsent = new HashMap<>();
 
   Port(Switch network, Address address, Node node, int threadCount) {
     this.network = network;
@@ -83,22 +98,54 @@ final class Port extends Receivers {
 
   @Override
   public void send(Address to, Message message) {
+    sendWithin(Duration.ZERO, to, message);
+  }
+
+  @Override
+  public void sendWithin(Duration most, Address to, Message message) {
     if (to.equals(address)) {
       threads.getFirst().execute(() -> deliver(address, message));
     } else {
       Sized sized = network.encode(message);
       count(sized);
       var lane = new PeerLane(to, PeerLane.Kind.of(message));
-      scheduler.afterTask(() -> queue(lane, sized));
+      scheduler.afterTask(() -> queue(lane, sized, most));
     }
   }
 
-  private void queue(PeerLane lane, Sized message) {
-    List<Sized> packet = unsent.computeIfAbsent(lane, _ -> new ArrayList<>(2));
-    packet.add(message);
-    if (packet.size() == 1) {
-      threadOf(lane.peer(), message)
-          .execute(() -> write(network.ports.get(lane.peer()), unsent.remove(lane)));
+  private void queue(PeerLane lane, Sized message, Duration most) {
+    Packet packet = unsent.computeIfAbsent(lane, _ -> new Packet());
+    packet.messages.add(message);
+    if (most.isPositive()) {
+      scheduler.after(most.toNanos() * 3 / 4, () -> flush(lane, packet));
+    } else {
+      flush(lane, packet);
+    }
+  }
+
+  private void flush(PeerLane lane, Packet packet) {
+    if (!packet.leaving) {
+      packet.leaving = true;
+      threadOf(lane.peer(), packet.messages.getFirst())
+          .execute(
+              () -> {
+                packets.merge(lane.kind().name().toLowerCase(Locale.ROOT), 1L, Long::sum);
+                unacknowledged.remove(lane);
+                write(network.ports.get(lane.peer()), unsent.remove(lane).messages);
+              });
+    }
+  }
+
+  private void acknowledge(PeerLane lane) {
+    var owed = new Object();
+    if (unacknowledged.putIfAbsent(lane, owed) == null) {
+      scheduler.after(
+          ACK_DELAY_NANOS,
+          () -> {
+            if (unacknowledged.remove(lane, owed)) {
+              packets.merge("bare-ack", 1L, Long::sum);
+            }
+          });
     }
   }
 
@@ -146,6 +193,7 @@ final class Port extends Receivers {
 
   private void read(Address from, int level, List<Sized> packet) {
     level().raise(level);
+    acknowledge(new PeerLane(from, PeerLane.Kind.of(packet.getFirst().message)));
     for (Sized each : packet) {
       threadOf(from, each)
           .execute(
