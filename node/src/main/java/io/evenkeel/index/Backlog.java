@@ -72,6 +72,7 @@ final class Backlog implements AutoCloseable {
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Heard> groups = new ConcurrentHashMap<>();
   private final Map<Integer, Split> origins = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> splitDepths = new ConcurrentHashMap<>();
   private final Map<Integer, Long> lastSkipped = new HashMap<>();
   private final Set<Integer> unborn = ConcurrentHashMap.newKeySet();
   private final AtomicLong bytes = new AtomicLong();
@@ -129,6 +130,7 @@ final class Backlog implements AutoCloseable {
     skipped(split.child, lastSkipped.getOrDefault(split.group, 0L));
     Heard whole = heard(split.group);
     origins.put(split.child, split);
+    splitDepths.put(split.group, split.depth);
     unborn.add(split.child);
     note(split.child, new Heard(heard(split.child).resets() + 1, whole.generation()));
     entries.add(new Entry(split.group, whole, LogPoint.ORIGIN, List.of(), 0, nowNanos, split));
@@ -137,6 +139,11 @@ final class Backlog implements AutoCloseable {
   /** The split that made a group, unless it has been reset since. */
   @Nullable Split origin(int group) {
     return origins.get(group);
+  }
+
+  /** Whether the store has split the group since it had that depth. */
+  boolean hasSplit(int group, int depth) {
+    return splitDepths.getOrDefault(group, -1) >= depth;
   }
 
   /** Whether entries from before the split that made the group may still wait here. */
@@ -151,6 +158,7 @@ final class Backlog implements AutoCloseable {
       reset(origin.group);
     }
     lastSkipped.remove(group);
+    splitDepths.remove(group);
     note(group, new Heard(heard(group).resets() + 1, 0));
   }
 

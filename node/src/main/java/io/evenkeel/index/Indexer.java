@@ -9,6 +9,7 @@ import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Platform;
+import io.evenkeel.store.Cut;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.StoreException;
@@ -37,6 +38,9 @@ final class Indexer implements AutoCloseable {
 
   /** Folds are started when one ends, when a delta is full, and otherwise this often. */
   private static final long MAINTAIN_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** While a segment is kept only for the edits that are not settled, it looks this often. */
+  private static final long FORGET_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final long SETTLE_NANOS = MapSource.KEPT.plusSeconds(1).toNanos();
   private static final long UNSEARCHED_NANOS = Duration.ofSeconds(15).toNanos();
@@ -71,6 +75,7 @@ final class Indexer implements AutoCloseable {
   private final Consumer<Snapshot> publisher;
   private volatile @Nullable Thread thread;
   private volatile CompletableFuture<?> ended = CompletableFuture.completedFuture(null);
+  private volatile Cut settled = Cut.NONE;
   private volatile boolean closed;
   private volatile boolean broken;
   private volatile boolean foldEnded;
@@ -132,6 +137,10 @@ final class Indexer implements AutoCloseable {
 
   void wake() {
     Burst.wake(() -> LockSupport.unpark(thread));
+  }
+
+  void keepReplacedAfter(Cut cut) {
+    settled = cut;
   }
 
   /** Says that a search is starting, which ends any rehearsal. */
@@ -204,6 +213,7 @@ final class Indexer implements AutoCloseable {
     }
     current.index().follow(parts.maps().current());
     indexChanges(current);
+    current.recent().forgetSettled();
     publishIfChanged(current);
     long rest = reconcile(current);
     maintain(current);
@@ -214,7 +224,10 @@ final class Indexer implements AutoCloseable {
     if (broken && current.unready().isEmpty()) {
       broken = false;
     }
-    return backlog.peek() != null ? 0 : rest;
+    if (backlog.peek() != null) {
+      return 0;
+    }
+    return current.recent().holdsSpentSegment() ? Math.min(rest, FORGET_NANOS) : rest;
   }
 
   private long waitToOpen() {
@@ -246,6 +259,7 @@ final class Indexer implements AutoCloseable {
       }
       var index = new LocalIndex(parts.folder(), edition, parts.self(), this::folded, clock);
       follower = new StoreFollower(parts.self(), index, parts.records(), backlog);
+      follower.recent().keepAfter(group -> settled.of(group));
       stopReopening();
     }
     return follower;

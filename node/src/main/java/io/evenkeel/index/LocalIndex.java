@@ -218,9 +218,17 @@ final class LocalIndex implements AutoCloseable {
     remove(listingId, hash, (_, _) -> {});
   }
 
-  /** What was indexed of a listing: its {@link Segment#firstSeqNo}, and its values if wanted. */
-  record Taken(long firstSeqNo, @Nullable AnalysedListing values) {
-    static final Taken NOTHING = new Taken(0, null);
+  /**
+   * What was indexed of a listing: its {@link Segment#firstSeqNo}, its values if wanted, and its
+   * slot, which can be read until the index next changes.
+   */
+  record Taken(
+      long firstSeqNo, @Nullable AnalysedListing values, @Nullable Segment segment, int slot) {
+    static final Taken NOTHING = inNoSlot(0);
+
+    static Taken inNoSlot(long firstSeqNo) {
+      return new Taken(firstSeqNo, null, null, 0);
+    }
   }
 
   /** Removes every form of a listing, and returns what was indexed of this one. */
@@ -235,8 +243,8 @@ final class LocalIndex implements AutoCloseable {
                 withValues
                     && segment.isResident()
                     && segment.stamp(slot) == Identity.stamp(listing);
-            taken.add(
-                new Taken(segment.firstSeqNo(slot), read ? SlotContents.of(segment, slot) : null));
+            AnalysedListing values = read ? SlotContents.of(segment, slot) : null;
+            taken.add(new Taken(segment.firstSeqNo(slot), values, segment, slot));
           }
         });
     return taken.isEmpty() ? Taken.NOTHING : taken.getFirst();

@@ -4,6 +4,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.Cut;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.LogPoint;
 import java.util.List;
@@ -42,15 +43,16 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
     indexer.start();
   }
 
-  /**
-   * The wanted shares as of that map, with everything that is searchable now. Whether this server
-   * is in sync is not checked here. Opening the same shares again is cheap.
-   */
   public View open(ClusterMap asOf, List<Share> wanted) {
+    return open(asOf, wanted, Cut.NONE);
+  }
+
+  /** As {@link ServerIndexes#open}. */
+  public View open(ClusterMap asOf, List<Share> wanted, Cut cut) {
     indexer.searched();
     Snapshot acquired = acquire();
     try {
-      return new View(acquired, acquired.scope(asOf, wanted, backlog), indexer::suspect);
+      return new View(acquired, acquired.scope(asOf, wanted, cut, backlog), indexer::suspect);
     } catch (RuntimeException e) {
       acquired.release();
       throw e;
@@ -187,6 +189,11 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
   boolean poke() {
     indexer.wake();
     return indexer.isFolding();
+  }
+
+  @Override
+  public void keepReplacedAfter(Cut cut) {
+    indexer.keepReplacedAfter(cut);
   }
 
   @Override

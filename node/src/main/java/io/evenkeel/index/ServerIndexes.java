@@ -14,6 +14,7 @@ import io.evenkeel.runtime.Platform;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.Cut;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
@@ -86,6 +87,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   /** The map had these when the server started. They are not new, and may take long to be ready. */
   private volatile Set<Long> firstIds = Set.of();
 
+  private Cut settled = Cut.NONE;
   private boolean closed;
 
   private ServerIndexes(Indexer.Parts parts) {
@@ -118,17 +120,23 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     return indexes;
   }
 
-  /**
-   * The wanted shares as of that map, with everything that is searchable now. Whether this server
-   * is in sync is not checked here. Opening the same shares again is cheap.
-   */
+  /** The wanted shares as of that map, with everything that is searchable now. */
   public View open(long indexId, ClusterMap asOf, List<Share> wanted) {
+    return open(indexId, asOf, wanted, Cut.NONE);
+  }
+
+  /**
+   * The same, but each listing is as it was before its first edit after the cut, as far as {@link
+   * View#shown} says. Whether this server is in sync is not checked here. Opening the same shares
+   * again is cheap.
+   */
+  public View open(long indexId, ClusterMap asOf, List<Share> wanted, Cut cut) {
     IndexInfo info = asOf.index(indexId);
     Edition edition = info == null ? null : Edition.searched(info);
     // A router of another release may be able to read a definition that this server cannot.
     ServerIndex index =
         edition == null || edition.number() == Schema.UNREADABLE_EDITION ? null : index(edition);
-    return index == null ? View.refusing(wanted) : index.open(asOf, wanted);
+    return index == null ? View.refusing(wanted) : index.open(asOf, wanted, cut);
   }
 
   /** Blocks for the moment that an index which has just been created takes to be ready. */
@@ -379,6 +387,12 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   }
 
   @Override
+  public synchronized void keepReplacedAfter(Cut cut) {
+    settled = cut;
+    feeds.values().forEach(feed -> feed.index.keepReplacedAfter(cut));
+  }
+
+  @Override
   public void onProgress(Runnable task) {
     progressTasks.add(task);
   }
@@ -446,6 +460,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
    */
   private Feed begin(Edition edition) {
     var feed = new Feed(edition, parts);
+    feed.index.keepReplacedAfter(settled);
     groups.forEach(feed::reset);
     feed.index.onProgress(this::progressed);
     // Only once nothing can delete its folder under it.

@@ -2,9 +2,11 @@ package io.evenkeel.index;
 
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.store.Cut;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,8 @@ final class Snapshot {
   /** Whether it answers no group yet, although some may be reconciled. */
   private final boolean withheld;
 
-  private final Map<ScopeKey, View.Scope> scopes = new ConcurrentHashMap<>();
+  private final Undo undo;
+  private final Map<ScopeKey, WantedShares> scopes = new ConcurrentHashMap<>();
   private final AtomicInteger users = new AtomicInteger(1);
 
   Snapshot(
@@ -42,7 +46,8 @@ final class Snapshot {
       ServedListings served,
       List<LiveSegment> standby,
       Map<Integer, GroupProgress> marks,
-      boolean withheld) {
+      boolean withheld,
+      Function<List<LiveSegment>, Undo> undoing) {
     this.withheld = withheld;
     this.indexId = indexId;
     this.served = served;
@@ -50,11 +55,14 @@ final class Snapshot {
     segments.addAll(served.segments());
     segments.addAll(standby);
     segments.forEach(live -> live.segment().retain());
+    undo = undoing.apply(segments);
+    undo.segments().values().forEach(Segment::retain);
   }
 
   /** A snapshot that answers no group. */
   static Snapshot nothing(long indexId) {
-    return new Snapshot(indexId, new ServedListings(List.of(), 0), List.of(), Map.of(), false);
+    return new Snapshot(
+        indexId, new ServedListings(List.of(), 0), List.of(), Map.of(), false, _ -> Undo.NONE);
   }
 
   ServedListings served() {
@@ -118,9 +126,9 @@ final class Snapshot {
     return mark != null && mark.resets() == backlog.heard(group).resets() ? mark : null;
   }
 
-  View.Scope scope(ClusterMap asOf, List<Share> wanted, Backlog backlog) {
+  View.Scope scope(ClusterMap asOf, List<Share> wanted, Cut cut, Backlog backlog) {
     var key = new ScopeKey(asOf.version(), wanted, backlog.revision());
-    View.Scope scope = scopes.get(key);
+    WantedShares scope = scopes.get(key);
     if (scope == null) {
       scope = newScope(asOf, wanted, backlog);
       if (scopes.size() >= SCOPES_KEPT) {
@@ -128,12 +136,12 @@ final class Snapshot {
       }
       scopes.put(key, scope);
     }
-    return scope;
+    return scope.at(cut);
   }
 
-  private View.Scope newScope(ClusterMap asOf, List<Share> shares, Backlog backlog) {
+  private WantedShares newScope(ClusterMap asOf, List<Share> shares, Backlog backlog) {
     List<Integer> refused = new ArrayList<>(0);
-    List<View.Progress> progress = new ArrayList<>(shares.size());
+    List<WantedShares.Source> sources = new ArrayList<>(shares.size());
     Map<Integer, Selection.Owners> owners = new HashMap<>();
     for (Share share : shares) {
       int group = share.group();
@@ -146,16 +154,26 @@ final class Snapshot {
           continue;
         }
         for (Copy copy : copies) {
-          progress.add(new View.Progress(group, copy.group, copy.mark.position()));
+          var progress = new View.Progress(group, copy.group, copy.mark.position());
+          sources.add(new WantedShares.Source(progress, logOf(copy, backlog)));
         }
         owners.put(group, ownersIn(asOf, group, new HashSet<>()));
       }
       owners.get(group).servers().add(share.owner());
     }
-    return new View.Scope(
-        ShownSegment.of(segments, new Selection(asOf.ranges().atDepth(0), owners)),
-        refused,
-        progress);
+    var selection = new Selection(asOf.ranges().atDepth(0), owners);
+    return new WantedShares(
+        ShownSegment.of(segments, selection), refused, sources, asOf.ranges(), selection, undo);
+  }
+
+  /** A cut of one half of a split says nothing of the other, so a whole leaves nothing out. */
+  private Undo.Log logOf(Copy copy, Backlog backlog) {
+    Undo.Log log = undo.logs().get(copy.group);
+    return log != null
+            && copy.mark.equals(marks.get(copy.group))
+            && !backlog.hasSplit(copy.group, copy.mark.depth())
+        ? log
+        : new Undo.Log(copy.mark.position(), List.of());
   }
 
   /** The copies that answer for a group as of that map, or none if it cannot be answered. */
@@ -220,6 +238,7 @@ final class Snapshot {
   void release() {
     if (users.decrementAndGet() == 0) {
       segments.forEach(live -> live.segment().release());
+      undo.segments().values().forEach(Segment::release);
     }
   }
 }

@@ -50,6 +50,7 @@ final class StoreFollower implements AutoCloseable {
   private final Map<Integer, Reconciliation> reconciling = new LinkedHashMap<>();
 
   private final Additions additions;
+  private final RecentEdits recent = new RecentEdits();
   private @Nullable DigestCheck auditing;
 
   /** What the scan stands at, until the listing changes or the edition is no longer being built. */
@@ -76,6 +77,10 @@ final class StoreFollower implements AutoCloseable {
 
   LocalIndex index() {
     return index;
+  }
+
+  RecentEdits recent() {
+    return recent;
   }
 
   /** Whether the group is as the server found it at its start, and the files have most of it. */
@@ -106,7 +111,7 @@ final class StoreFollower implements AutoCloseable {
     if (!entry.changes().isEmpty() && analysis.follow(map)) {
       for (Change change : entry.changes()) {
         mark = mark.after(change);
-        write(entry.group(), change);
+        write(entry.group(), entry.point().position(), change);
         if (change.after() == null) {
           resetHolderOf(change.latest(), entry.group());
         }
@@ -146,6 +151,8 @@ final class StoreFollower implements AutoCloseable {
     }
     marks.put(split.group(), whole.half(whole.resets()));
     marks.put(split.child(), whole.half(childsResets));
+    recent.restart(split.group(), whole.position());
+    recent.restart(split.child(), whole.position());
     marksChanged = true;
     stopAuditing(split.group());
     unaudited.addAll(List.of(split.group(), split.child()));
@@ -154,7 +161,7 @@ final class StoreFollower implements AutoCloseable {
   /**
    * A move takes a new slot as an edit does, so that a server's own listings always lie together.
    */
-  private void write(int group, Change change) throws IOException {
+  private void write(int group, long position, Change change) throws IOException {
     Listing before = change.before();
     Listing after = change.after();
     int range = Visibility.range(group, mark(group).depth());
@@ -169,7 +176,10 @@ final class StoreFollower implements AutoCloseable {
           index.take(
               before, change.isMove() && change.analysis().length == 0 && Intake.isSmall(before));
     } else {
-      taken = new LocalIndex.Taken(change.latest().seqNo(), null);
+      taken = LocalIndex.Taken.inNoSlot(change.latest().seqNo());
+    }
+    if (scanning == null) {
+      recent.applied(group, position, change, taken);
     }
     AnalysedListing moved = taken.values();
     if (moved != null) {
@@ -252,6 +262,7 @@ final class StoreFollower implements AutoCloseable {
     long generation = work.generation();
     long floor = generation == 0 ? 0 : Math.max(work.publishedAtScan(), generation - 1);
     marks.put(work.group(), mark(work.group()).withGeneration(generation).withFloor(floor));
+    recent.restart(work.group(), mark(work.group()).position());
     stopReconciling(work);
     marksChanged = true;
   }
@@ -319,6 +330,7 @@ final class StoreFollower implements AutoCloseable {
           }
         });
     stopAuditing(group);
+    recent.restart(group, Long.MAX_VALUE);
     var work = new Reconciliation(map, group, depth, scan, index);
     reconciling.put(group, work);
     marks.put(group, new GroupProgress(heard.resets(), depth, scan.point(), 0, heard.generation()));
@@ -396,6 +408,7 @@ final class StoreFollower implements AutoCloseable {
 
   /** Whether a snapshot would differ from the one at the last call. */
   boolean takeChanged() {
+    marksChanged |= recent.takeFreed();
     boolean changed = index.takeChanged() || marksChanged;
     marksChanged = false;
     return changed;
@@ -403,7 +416,8 @@ final class StoreFollower implements AutoCloseable {
 
   /** Everything indexed so far. */
   Snapshot snapshot() {
-    return new Snapshot(index.id(), index.served(), index.standby(), ready(), withheld);
+    return new Snapshot(
+        index.id(), index.served(), index.standby(), ready(), withheld, recent::undo);
   }
 
   private Map<Integer, GroupProgress> ready() {
@@ -433,6 +447,7 @@ final class StoreFollower implements AutoCloseable {
     if (auditing != null) {
       stopAuditing(auditing.group());
     }
+    recent.close();
     index.close();
   }
 }

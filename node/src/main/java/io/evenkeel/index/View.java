@@ -21,11 +21,18 @@ import org.jspecify.annotations.Nullable;
  * threads may search it at once. Close it after the last search has ended.
  */
 public final class View implements AutoCloseable {
-  /** What all views of the same shares of one snapshot have in common. */
-  record Scope(List<ShownSegment> segments, List<Integer> refused, List<Progress> progress) {}
+  /**
+   * What it shows of its snapshot.
+   *
+   * @param shown for each progress, the last position whose edits it may show
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
+  record Scope(
+      List<ShownSegment> segments, List<Integer> refused, List<Progress> progress, long[] shown) {}
 
   /**
-   * Up to which position of a group's log it shows the writes.
+   * Up to which position of a group's log it shows all the writes to its shares. It may show new
+   * listings from later, if a cut leaves an edit out.
    *
    * @param copy the group whose log that is. It is another if this server is a split behind or
    *     ahead
@@ -45,8 +52,8 @@ public final class View implements AutoCloseable {
 
   /** A view of an index that is not here, which refuses every share. */
   static View refusing(List<Share> wanted) {
-    var scope =
-        new Scope(List.of(), wanted.stream().map(Share::group).distinct().toList(), List.of());
+    List<Integer> groups = wanted.stream().map(Share::group).distinct().toList();
+    var scope = new Scope(List.of(), groups, List.of(), new long[0]);
     return new View(Snapshot.nothing(0), scope, () -> {});
   }
 
@@ -63,6 +70,24 @@ public final class View implements AutoCloseable {
   /** That of the groups which it answers. */
   public List<Progress> progress() {
     return scope.progress();
+  }
+
+  /**
+   * The last position of a copy's log whose edits it may show of a wanted group. That is past the
+   * cut if the index could not leave them out. For a copy that it does not read, it is the highest
+   * of those that it does, and 0 if the group is refused.
+   */
+  public long shown(int group, int copy) {
+    long highest = 0;
+    for (int i = 0; i < scope.shown.length; i++) {
+      Progress each = scope.progress.get(i);
+      if (each.group == group && each.copy == copy) {
+        return scope.shown[i];
+      } else if (each.group == group) {
+        highest = Math.max(highest, scope.shown[i]);
+      }
+    }
+    return highest;
   }
 
   /**

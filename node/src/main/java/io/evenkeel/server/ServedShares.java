@@ -33,6 +33,11 @@ final class ServedShares implements ShareIndex {
     }
 
     @Override
+    public Cut shown(int group) {
+      return copy -> view.shown(group, copy);
+    }
+
+    @Override
     public @Nullable CompletableFuture<?> pageIn() {
       return view.pageIn();
     }
@@ -78,7 +83,7 @@ final class ServedShares implements ShareIndex {
 
   @Override
   public Snapshot open(long indexId, ClusterMap asOf, List<Share> shares, Cut cut) {
-    return new Opened(index.open(indexId, asOf, shares), pinned, indexId, asOf, shares);
+    return new Opened(index.open(indexId, asOf, shares, cut), pinned, indexId, asOf, shares);
   }
 
   @Override

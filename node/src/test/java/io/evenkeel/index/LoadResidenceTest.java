@@ -78,7 +78,8 @@ class LoadResidenceTest {
     assertThat(index.neededBytes())
         .isGreaterThan(onDisk + index.served().segments().getFirst().segment().bytes());
 
-    var snapshot = new Snapshot(1, index.served(), index.standby(), Map.of(), false);
+    var snapshot =
+        new Snapshot(1, index.served(), index.standby(), Map.of(), false, _ -> Undo.NONE);
     assertThat(snapshot.ownersBeyondMemory()).isEmpty();
     Runnable restore = BaseMemory.exhaust();
     try {

@@ -9,6 +9,7 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.store.Change;
+import io.evenkeel.store.Cut;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import java.io.IOException;
@@ -110,7 +111,8 @@ class ReconciliationTest {
 
   private void assertAgrees(Snapshot snapshot, IndexedServer store) {
     List<Share> all = IndexedServer.sharesOf(IndexedServer.SERVERS);
-    try (var view = new View(snapshot, snapshot.scope(store.current(), all, backlog), () -> {})) {
+    try (var view =
+        new View(snapshot, snapshot.scope(store.current(), all, Cut.NONE, backlog), () -> {})) {
       assertThat(IndexedServer.search(view, Plan.of(Node.ALL, 2 * IDS)).hits())
           .extracting(hit -> hit.id() + "@" + hit.seqNo())
           .containsExactlyInAnyOrderElementsOf(

@@ -3,6 +3,7 @@ package io.evenkeel.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.store.Change;
+import io.evenkeel.store.Cut;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import java.io.IOException;
@@ -105,7 +106,7 @@ class SplitWhileBehindTest {
     List<Share> shares =
         IntStream.range(0, 6).mapToObj(i -> new Share(i / 3 * CHILD, i % 3)).toList();
     Snapshot snapshot = follower.snapshot();
-    return new View(snapshot, snapshot.scope(store.current(), shares, backlog), () -> {});
+    return new View(snapshot, snapshot.scope(store.current(), shares, Cut.NONE, backlog), () -> {});
   }
 
   private void assertAgrees() {

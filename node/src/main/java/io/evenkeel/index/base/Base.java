@@ -130,6 +130,11 @@ public sealed class Base extends Segment permits PagedOutBase {
     return file.path();
   }
 
+  @Override
+  public Object lineage() {
+    return path();
+  }
+
   /** Whether its memory still has its checksum. */
   public boolean isIntact(Cancellation cancellation) {
     return file.isIntact(cancellation);

@@ -447,6 +447,11 @@ public final class Delta implements AutoCloseable {
     }
 
     @Override
+    public Object lineage() {
+      return region;
+    }
+
+    @Override
     public boolean isGrowing() {
       return true;
     }

@@ -3,6 +3,7 @@ package io.evenkeel.index.segment;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
 
 /**
@@ -97,6 +98,27 @@ public final class LiveSegment {
     for (int slot = 0; slot < segment.size(); slot++) {
       if (isLive(slot)) {
         action.accept(slot);
+      }
+    }
+  }
+
+  /** Passes on the live slots of an id, whose hash is given. */
+  public void forEachOf(BytesRef id, long hash, Postings.Buffer buffer, IntConsumer action) {
+    int number = liveCount == 0 ? TermField.NO_TERM : segment.ids().find(id, hash);
+    if (number == TermField.NO_TERM) {
+      return;
+    }
+    Postings postings = segment.ids().postings(number, buffer);
+    for (long runs = postings.runs(); runs != 0; runs &= runs - 1) {
+      int run = Slots.lowest(runs);
+      for (long words = postings.read(run, buffer.words); words != 0; words &= words - 1) {
+        int word = Slots.lowest(words);
+        for (long rest = buffer.words[word]; rest != 0; rest &= rest - 1) {
+          int slot = (run << Slots.RUN_SHIFT) + (word << 6) + Slots.lowest(rest);
+          if (isLive(slot)) {
+            action.accept(slot);
+          }
+        }
       }
     }
   }

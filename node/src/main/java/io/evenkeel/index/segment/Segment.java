@@ -84,6 +84,11 @@ public abstract class Segment {
   /** See {@link Identity#digest}. */
   public abstract long digest(int slot);
 
+  /** Equal for all forms of one base, and for all views of one delta, whose slots mean the same. */
+  public Object lineage() {
+    return this;
+  }
+
   /** Whether the next write replaces it with a later view. */
   public boolean isGrowing() {
     return false;

@@ -6,8 +6,6 @@ import io.evenkeel.index.base.Base;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
-import io.evenkeel.index.segment.Slots;
-import io.evenkeel.index.segment.TermField;
 import java.util.function.ObjIntConsumer;
 import org.apache.lucene.util.BytesRef;
 
@@ -54,24 +52,16 @@ final class Held {
    * Kills the slots of an id, whose hash is given, and passes on and counts those that were live.
    */
   int kill(BytesRef id, long hash, Postings.Buffer buffer, ObjIntConsumer<Segment> each) {
-    int number = segment().ids().find(id, hash);
-    if (number == TermField.NO_TERM) {
-      return 0;
-    }
     int before = killed.size();
-    Postings postings = segment().ids().postings(number, buffer);
-    for (long runs = postings.runs(); runs != 0; runs &= runs - 1) {
-      int run = Slots.lowest(runs);
-      for (long words = postings.read(run, buffer.words); words != 0; words &= words - 1) {
-        int word = Slots.lowest(words);
-        for (long rest = buffer.words[word]; rest != 0; rest &= rest - 1) {
-          int slot = (run << Slots.RUN_SHIFT) + (word << 6) + Slots.lowest(rest);
-          if (live.isLive(slot) && killed.add(slot)) {
+    live.forEachOf(
+        id,
+        hash,
+        buffer,
+        slot -> {
+          if (killed.add(slot)) {
             each.accept(segment(), slot);
           }
-        }
-      }
-    }
+        });
     return killed.size() - before;
   }
 
