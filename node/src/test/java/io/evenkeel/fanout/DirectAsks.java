@@ -23,9 +23,9 @@ public final class DirectAsks {
     this.calls = calls;
   }
 
-  /** Gives the share's hits, or nothing if the server refuses it or does not answer. */
+  /** Gives the shares' hits, or nothing if the server refuses any or does not answer. */
   public CompletableFuture<Optional<List<Hit>>> ask(
-      Address server, Share share, long indexId, long mapVersion, Plan plan) {
+      Address server, List<Share> shares, long indexId, long mapVersion, Plan plan) {
     var frame =
         new Frame(
             calls.self(),
@@ -41,13 +41,13 @@ public final class DirectAsks {
             Jobs.plain(BareFrames.pack(List.of(plan))),
             new long[0],
             false);
-    var ask = new Protocol.AskShares(frame, Glossary.Known.NO_COPY, List.of(share), Hold.NONE);
+    var ask = new Protocol.AskShares(frame, Glossary.Known.NO_COPY, shares, Hold.NONE);
     return calls
         .call(server, ask, WAIT)
         .handle(
             (reply, _) ->
                 Optional.ofNullable(reply)
-                    .filter(got -> !got.isRefusal())
+                    .filter(got -> !got.isRefusal() && got.leftOut().isEmpty())
                     .map(
                         got ->
                             new PackedAnswers(got.answers(), new Glossary()).read(0, plan).hits()));

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** One seeded queue that owns time, task order and the network of a whole simulated cluster. */
@@ -46,6 +47,8 @@ public final class SimWorld {
 
   private record Link(Address from, Address to) {}
 
+  private record Path(Duration leastDelay, Weather weather) {}
+
   private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 
   /** With this property, a replay prints every message from that simulated time on. */
@@ -56,6 +59,7 @@ public final class SimWorld {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<Address, SimNode> nodes = new HashMap<>();
   private final List<Link> cuts = new ArrayList<>();
+  private final Map<Link, Path> paths = new HashMap<>();
   private final List<Address> isolated = new ArrayList<>();
   private final List<Runnable> invariants = new ArrayList<>();
   private final Map<Address, Long> queuesNanos = new HashMap<>();
@@ -69,6 +73,7 @@ public final class SimWorld {
   private String running = "";
 
   private boolean holdsOldestLevel;
+  private boolean speaksOwnLevels;
 
   public SimWorld(long seed) {
     this.seed = seed;
@@ -104,10 +109,26 @@ public final class SimWorld {
    */
   public void holdOldestLevel() {
     holdsOldestLevel = true;
+    speaksOwnLevels = true;
+  }
+
+  /** Ends that upgrade. A node's messages lose what its level lacks until it hears of the rise. */
+  public void releaseOldestLevel() {
+    holdsOldestLevel = false;
   }
 
   public void weather(Weather weather) {
     this.weather = weather;
+  }
+
+  /** Gives one direction of one link its own weather, and a delay that every message has besides. */
+  public void weather(Address from, Address to, Duration leastDelay, Weather weather) {
+    paths.put(new Link(from, to), new Path(leastDelay, weather));
+  }
+
+  /** Puts that direction under the common weather again. */
+  public void commonWeather(Address from, Address to) {
+    paths.remove(new Link(from, to));
   }
 
   public void filter(Filter filter) {
@@ -221,11 +242,16 @@ public final class SimWorld {
         && ask.content() instanceof FeatureLevel.AskSupported) {
       return;
     }
+    Path path = paths.isEmpty() ? null : paths.get(new Link(sender.self(), to));
+    Weather weather = path == null ? this.weather : path.weather;
     if (filter.drops(sender.self(), to, message) || random.nextDouble() < weather.lossRate) {
       return;
     }
+    int format = speaksOwnLevels ? sender.level().current() : FeatureLevel.NEWEST;
     byte[] bytes =
-        encodes || holdsOldestLevel ? MESSAGES.encodeAfter(new byte[0], message, format()) : null;
+        encodes || speaksOwnLevels ? MESSAGES.encodeAfter(new byte[0], message, format) : null;
+    Supplier<Message> received = () -> bytes == null ? message : MESSAGES.decode(bytes, format);
+    long leastNanos = path == null ? 0 : path.leastDelay.toNanos();
     long heldNanos =
         message.bulky()
             ? Math.max(0, bulkHeldUntilNanos.getOrDefault(sender.self(), 0L) - nowNanos)
@@ -233,21 +259,17 @@ public final class SimWorld {
     long queuedNanos = queuesNanos.getOrDefault(sender.self(), 0L);
     for (int copies = random.nextDouble() < weather.repeatRate ? 2 : 1; copies > 0; copies--) {
       afterNanos(
-          leavesInNanos + heldNanos + queuedNanos + delayNanos(),
-          () -> arrive(sender, to, message, bytes));
+          leavesInNanos + heldNanos + queuedNanos + leastNanos + delayNanos(weather),
+          () -> arrive(sender, to, received));
     }
   }
 
-  private int format() {
-    return holdsOldestLevel ? FeatureLevel.OLDEST : FeatureLevel.NEWEST;
-  }
-
-  private long delayNanos() {
+  private long delayNanos(Weather weather) {
     boolean slow = random.nextDouble() < weather.slowRate;
     return 1 + random.nextLong(1 + (slow ? weather.slowDelay : weather.usualDelay).toNanos());
   }
 
-  private void arrive(SimNode sender, Address to, Message message, byte[] bytes) {
+  private void arrive(SimNode sender, Address to, Supplier<Message> message) {
     Address from = sender.self();
     if (isCut(from, to)) {
       return;
@@ -255,7 +277,7 @@ public final class SimWorld {
     SimNode receiver = nodes.get(to);
     if (receiver != null && receiver.isAlive()) {
       receiver.level().raise(sender.level().current()); // As a real frame does.
-      receiver.receive(from, () -> bytes == null ? message : MESSAGES.decode(bytes, format()));
+      receiver.receive(from, message);
     } else if ((receiver == null || receiver.refusesConnections()) && !isCut(to, from)) {
       sender.refusedBy(to);
     }

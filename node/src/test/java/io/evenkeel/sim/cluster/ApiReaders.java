@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 final class ApiReaders {
   static final String PARTIAL = "searches that name a server";
   static final String EXPORTED = "exports checked";
+  static final String COUNTED = "counts checked";
   static final String REFUSED = "gets and searches refused";
 
   private static final String CONTESTED = "{\"term\": {\"kind\": \"contested\"}}";
@@ -92,6 +93,23 @@ final class ApiReaders {
             : "{\"bool\": {\"filter\": %s, \"must\": {\"match\": {\"title\": \"%s\"}}}}"
                 .formatted(CONTESTED, word);
     search(index, clause, new Query(index.contested, word, size, facets));
+  }
+
+  /** Counts the listings that one write has made. */
+  void count(ApiIndex index, RaceHistory id, Attempt write) {
+    String body = "{\"query\": {\"term\": {\"tag\": \"%s#%d\"}}}".formatted(id.id, write.number);
+    look(
+        index,
+        new Call("POST", "/" + index.name + "/_count", body),
+        true,
+        (reply, look) -> {
+          int count = reply.required("count").asInt();
+          Violation.unless(count <= 1, () -> id.id + " is counted twice: " + look);
+          if (count == 1) {
+            id.counted(write.number, look);
+            tally.count(COUNTED);
+          }
+        });
   }
 
   void searchAll(ApiIndex index) {

@@ -81,13 +81,18 @@ final class ApiWriters {
       bulk(
           index, Stream.concat(Stream.of(id), others).map(each -> anyAction(index, each)).toList());
     } else {
-      Action action = anyAction(index, id);
-      send(
-          index,
-          action.alone(index),
-          List.of(action.write),
-          answer -> answered(action, answer.status(), answer.json()));
+      writeAlone(index, id);
     }
+  }
+
+  /** Writes a contested id in some way, by the endpoint for one listing. */
+  void writeAlone(ApiIndex index, RaceHistory id) {
+    Action action = anyAction(index, id);
+    send(
+        index,
+        action.alone(index),
+        List.of(action.write),
+        answer -> answered(action, answer.status(), answer.json()));
   }
 
   /** Writes all the ids in one way, in one bulk. */

@@ -40,6 +40,11 @@ final class Attempt {
   /** When the last request began that found it current, or else when it was sent. */
   long currentNanos;
 
+  /** What set each of those two times. */
+  private Object knownBy = "nothing";
+
+  private Object currentIn = "its request";
+
   /** The status that said it was not applied, or 0. */
   int refusal;
 
@@ -81,6 +86,12 @@ final class Attempt {
 
   /** Notes that it was the id's version at some moment between the two. */
   void wasCurrent(long fromNanos, long toNanos) {
+    wasCurrent(fromNanos, toNanos, "a write's reply");
+  }
+
+  void wasCurrent(long fromNanos, long toNanos, Object witness) {
+    currentIn = fromNanos > currentNanos ? witness : currentIn;
+    knownBy = toNanos < knownNanos ? witness : knownBy;
     currentNanos = Math.max(currentNanos, fromNanos);
     knownNanos = Math.min(knownNanos, toNanos);
   }
@@ -95,19 +106,21 @@ final class Attempt {
   }
 
   static String millis(long nanos) {
-    return nanos >= NEVER ? "never" : "%.1f".formatted(nanos / 1e6);
+    return nanos >= NEVER ? "never" : "%.3f".formatted(nanos / 1e6);
   }
 
   @Override
   public String toString() {
-    return "[#%d %s sent %s, ended %s, known %s, current %s, %s seq_no %d version %d]"
+    return "[#%d %s sent %s, ended %s, known %s by %s, current %s in %s, %s seq_no %d version %d]"
         .formatted(
             number,
             kind,
             millis(sentNanos),
             millis(endedNanos),
             millis(knownNanos),
+            knownBy,
             millis(currentNanos),
+            currentIn,
             refusal == 0 ? result : refusal,
             seqNo,
             version);

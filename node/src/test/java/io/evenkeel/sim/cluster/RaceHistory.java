@@ -51,6 +51,12 @@ final class RaceHistory {
 
   private final List<Superseded> superseded = new ArrayList<>();
 
+  /** Runs when a write is acknowledged, and when a reply is the first to show one. */
+  Runnable onNews = () -> {};
+
+  /** How many writes had been sent when a delete last seemed to show. */
+  private int writesAtAbsence = 1;
+
   RaceHistory(String id) {
     this.id = id;
     Attempt nothing = send(Attempt.Kind.DELETE, 0);
@@ -61,6 +67,10 @@ final class RaceHistory {
 
   Attempt send(Attempt.Kind kind, long nowNanos) {
     writes.add(new Attempt(writes.size(), kind, nowNanos));
+    return writes.getLast();
+  }
+
+  Attempt lastSent() {
     return writes.getLast();
   }
 
@@ -86,6 +96,7 @@ final class RaceHistory {
         "a create replaced a listing",
         write);
     place(write, reply);
+    onNews.run();
   }
 
   /** Takes a get's reply or a hit. */
@@ -98,12 +109,20 @@ final class RaceHistory {
   /** Takes a facet's bucket, which tells only the write's number. */
   Attempt counted(int number, Look look) {
     Attempt write = writes.get(number);
-    write.wasCurrent(look.fromNanos, look.toNanos);
+    boolean news = !write.isApplied();
+    write.wasCurrent(look.fromNanos, look.toNanos, look);
+    if (news) {
+      onNews.run();
+    }
     return write;
   }
 
   void absent(Look look) {
     absences.add(look);
+    if (writes.getLast().deletes() && writesAtAbsence < writes.size()) {
+      writesAtAbsence = writes.size();
+      onNews.run();
+    }
   }
 
   void foundUnchanged(JsonNode reply, Look look) {
@@ -263,7 +282,7 @@ final class RaceHistory {
       if (causes.size() == 1) {
         long lagNanos = ofSearches ? Searches.VISIBILITY_NANOS : 0;
         boolean dated = !ofSearches || start == Start.FIRST_SIGHT;
-        causes.getFirst().delete.wasCurrent(dated ? look.fromNanos - lagNanos : 0, look.toNanos);
+        causes.getFirst().delete.wasCurrent(dated ? look.fromNanos - lagNanos : 0, look.toNanos, look);
       }
     }
   }

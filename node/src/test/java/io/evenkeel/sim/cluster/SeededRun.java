@@ -68,6 +68,10 @@ abstract class SeededRun {
     return this;
   }
 
+  final boolean risesToNewestLevel() {
+    return level == FeatureLevel.NEWEST;
+  }
+
   private void countGivingWay() {
     world.filter(
         (_, _, message) -> {

@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 /**
  * Runs a range of seeds on all cores. As a program it takes {@code FIRST COUNT}, or one seed, which
  * it replays with its faults and the nodes' logs on the simulated clock. With {@code
- * -Dsim.whole=api}, {@code holdups}, {@code recoveries}, {@code restarts} or {@code scrolls}, the
+ * -Dsim.whole=api}, {@code chases}, {@code holdups}, {@code recoveries}, {@code restarts} or {@code scrolls}, the
  * nodes are whole. With {@code -Dsim.late=true} instead, a further client sends late writes. With
  * {@code -Dsim.chased=true}, searches also chase the writes. With {@code -Dsim.oldest=true}, nodes
  * stay at the oldest feature level.
@@ -19,6 +19,8 @@ public final class Seeds {
       Map.of(
           "api",
           ApiRun::new,
+          "chases",
+          ChaseRun::new,
           "holdups",
           HoldupRun::new,
           "recoveries",

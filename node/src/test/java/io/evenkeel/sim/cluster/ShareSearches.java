@@ -65,7 +65,13 @@ final class ShareSearches {
     }
   }
 
-  private ClusterMap anyRecentMap() {
+  /** Searches the id's group at one server, in one request. */
+  void searchAt(RaceHistory id, ServerInfo server, ClusterMap asOf) {
+    Group group = asOf.groupOf(Hashes.of(id.id));
+    new Search(asOf, group).ask(server, group.owners());
+  }
+
+  ClusterMap anyRecentMap() {
     if (cluster.map().version() > recent.getLast().version()) {
       recent.add(cluster.map());
       cluster.world.after(MapSource.KEPT, recent::removeFirst);
@@ -79,6 +85,7 @@ final class ShareSearches {
     private final long fromNanos = cluster.world.nowNanos();
     private final Map<String, Look> found = new HashMap<>();
     private final List<Look> answered = new ArrayList<>();
+    private int sharesAnswered;
 
     Search(ClusterMap asOf, Group group) {
       this.asOf = asOf;
@@ -86,25 +93,29 @@ final class ShareSearches {
     }
 
     void ask(int owner) {
-      ServerInfo server =
-          asOf.server(cluster.random().nextInt(3) == 0 ? owner : cluster.any(group.members()));
-      var share = new Share(group.id(), owner);
+      int asked = cluster.random().nextInt(3) == 0 ? owner : cluster.any(group.members());
+      ask(asOf.server(asked), List.of(owner));
+    }
+
+    void ask(ServerInfo server, List<Integer> owners) {
+      List<Share> shares = owners.stream().map(owner -> new Share(group.id(), owner)).toList();
       long askedNanos = cluster.world.nowNanos();
-      String what = share + " from " + server.name() + " as of map " + asOf.version();
+      String what = shares + " from " + server.name() + " as of map " + asOf.version();
       // In an event of its own, because a future would swallow the violation.
-      var reply = asks.ask(server.address(), share, indexId, asOf.version(), NUMBERS);
-      Runnable check = () -> reply.join().ifPresent(hits -> take(hits, since(askedNanos, what)));
+      var reply = asks.ask(server.address(), shares, indexId, asOf.version(), NUMBERS);
+      Runnable check = () -> reply.join().ifPresent(hits -> take(shares, hits, since(askedNanos, what)));
       var _ = reply.whenComplete((_, _) -> cluster.world.after(Duration.ZERO, check));
     }
 
-    private void take(List<Hit> hits, Look look) {
+    private void take(List<Share> shares, List<Hit> hits, Look look) {
       for (Hit hit : hits) {
         Look other = found.put(hit.id(), look);
         Violation.unless(other == null, () -> hit.id() + " is found twice: " + other + ", " + look);
         index.byId.get(hit.id()).counted((int) hit.sort().getFirst().number(), look);
       }
       answered.add(look);
-      if (answered.size() == group.owners().size()) {
+      sharesAnswered += shares.size();
+      if (sharesAnswered == group.owners().size()) {
         Look whole = since(fromNanos, answered.stream().map(Look::what).toList().toString());
         index.byId.values().stream()
             .filter(
