@@ -19,7 +19,6 @@ import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
-import io.evenkeel.store.Cut;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.MemoryDisk;
 import io.evenkeel.wire.Codec;
@@ -216,15 +215,33 @@ final class Rig {
               if (!confirmed || !guard.canAnswer(group.id(), indexId(), asOf.version())) {
                 return CompletableFuture.completedFuture("refused");
               }
+              SimIndex.View view =
+                  server(server).index().open(group.id(), indexId(), asOf.ranges(), pass);
               String found =
-                  server(server).index().searchable(group.id()).stream()
+                  view.listings().stream()
                       .filter(listing -> listing.id().equals(id))
                       .map(listing -> text(new ReadResult.Found(listing)))
                       .findAny()
                       .orElse("absent");
-              return pass.clear(group.id(), owner, Cut.NONE)
-                  .thenApply(cleared -> cleared ? found : "refused");
+              return pass.clear(group.id(), owner, view.shown())
+                  .thenCompose(
+                      cleared ->
+                          cleared
+                              ? kept(pass).thenApply(_ -> found)
+                              : CompletableFuture.completedFuture("refused"));
             });
+  }
+
+  /** The asker keeps an early answer, so a pause of the server does not hold it up. */
+  private CompletableFuture<Void> kept(ShareGuard.Pass pass) {
+    long nanos = Timing.promise(pass.earlyNanos());
+    var over = new CompletableFuture<Void>();
+    if (nanos > 0) {
+      world.after(Duration.ofNanos(nanos), () -> over.complete(null));
+    } else {
+      over.complete(null);
+    }
+    return over;
   }
 
   CompletableFuture<String> search(int server, String id) {

@@ -10,6 +10,7 @@ import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.Cut;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,14 +31,43 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private static final Duration LONGEST_STEP = Duration.ofMillis(10);
   private static final Duration CRAWL_STEP = Duration.ofMillis(400);
 
+  /**
+   * What a search at a cut finds of a group, without tombstones.
+   *
+   * @param shown up to where it shows each copy's edits
+   */
+  public record View(List<Listing> listings, Cut shown) {}
+
+  /** The version that an edit or a delete at that position replaced. */
+  private record Replaced(long position, Listing listing) {}
+
   private static final class Held {
     final Map<ListingId, Listing> listings =
         new TreeMap<>(Comparator.comparingLong(ListingId::indexId).thenComparing(ListingId::id));
     final List<Change> waiting = new ArrayList<>();
+    final List<Replaced> replaced = new ArrayList<>();
     boolean reset = true;
     int depth;
     long applied;
     long searchable = NOT_READY;
+
+    /** The edits up to here cannot be left out. */
+    long forgotten;
+
+    void forgetUpTo(long position) {
+      forgotten = Math.max(forgotten, Math.min(position, searchable));
+      replaced.removeIf(each -> each.position <= forgotten);
+    }
+
+    Collection<Listing> at(long position) {
+      var then = new LinkedHashMap<>(listings);
+      for (Replaced each : replaced.reversed()) {
+        if (each.position > position && each.position <= searchable) {
+          then.put(each.listing.fullId(), each.listing);
+        }
+      }
+      return then.values();
+    }
   }
 
   private final Loop loop;
@@ -55,6 +86,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private int opening = -1;
   private int hesitations;
   private Duration lag = Duration.ZERO;
+  private Cut keptAfter = Cut.NONE;
 
   public SimIndex(Loop loop, RecordReader store, MapSource maps) {
     this.loop = loop;
@@ -85,13 +117,39 @@ public final class SimIndex implements ChangeListener, IndexProgress {
 
   /** The same for the hashes that the group has in those ranges, from the copies that have them. */
   public List<Listing> searchable(int group, long indexId, Ranges ranges) {
-    return ranges
-        .cover(
-            group, id -> groups.containsKey(id) ? (Integer) id : null, id -> groups.get(id).depth)
-        .stream()
+    return copiesOf(group, ranges).stream()
         .flatMap(id -> searchable(id, indexId).stream())
         .filter(listing -> ranges.groupOf(listing.hash()) == group)
         .toList();
+  }
+
+  /** The same without the edits after the cut, as far as it remembers what they replaced. */
+  public View open(int group, long indexId, Ranges ranges, Cut cut) {
+    var found = new ArrayList<Listing>();
+    var shown = new TreeMap<Integer, Long>();
+    for (int copy : copiesOf(group, ranges)) {
+      Held held = groups.get(copy);
+      shown.put(copy, Math.min(Math.max(cut.of(copy), held.forgotten), held.searchable));
+      found.addAll(held.at(shown.get(copy)));
+    }
+    found.removeIf(
+        each -> each.deleted() || each.indexId() != indexId || ranges.groupOf(each.hash()) != group);
+    return new View(found, copy -> shown.getOrDefault(copy, Long.MAX_VALUE));
+  }
+
+  private List<Integer> copiesOf(int group, Ranges ranges) {
+    return ranges.cover(
+        group, id -> groups.containsKey(id) ? (Integer) id : null, id -> groups.get(id).depth);
+  }
+
+  @Override
+  public void keepReplacedAfter(Cut cut) {
+    keptAfter = cut;
+  }
+
+  /** Can no longer leave out any edit that is searchable now. */
+  public void forgetReplaced() {
+    groups.values().forEach(held -> held.forgetUpTo(Long.MAX_VALUE));
   }
 
   /** Stops making changes searchable, and says so through {@link #keepsUp} or else hides it. */
@@ -202,6 +260,9 @@ public final class SimIndex implements ChangeListener, IndexProgress {
       assertThat(position).as("the next position of group " + group).isEqualTo(held.applied + 1);
       held.applied = position;
       held.waiting.addAll(changes);
+      changes.stream()
+          .filter(Change::outdatesAListing)
+          .forEach(change -> held.replaced.add(new Replaced(position, change.before())));
       stepSoon();
     }
   }
@@ -227,6 +288,9 @@ public final class SimIndex implements ChangeListener, IndexProgress {
       half.listings.values().removeIf(listing -> halves.groupOf(listing.hash()) != id);
       half.waiting.addAll(whole.waiting);
       half.waiting.removeIf(change -> halves.groupOf(change.latest().hash()) != id);
+      half.replaced.addAll(whole.replaced);
+      half.replaced.removeIf(each -> halves.groupOf(each.listing.hash()) != id);
+      half.forgotten = whole.forgotten;
       half.reset = false;
       half.depth = depth + 1;
       half.applied = whole.applied;
@@ -250,6 +314,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
       for (long indexId : indexIds()) {
         try (var scan = store.scan(group, indexId)) {
           held.applied = scan.position();
+          held.forgotten = held.applied;
           held.depth =
               scan.depth() == RecordReader.Scan.NOT_HELD
                   ? maps.current().ranges().depth(group)
@@ -265,6 +330,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     }
     held.waiting.clear();
     held.searchable = held.applied;
+    held.forgetUpTo(keptAfter.of(group));
   }
 
   private List<Long> indexIds() {

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.replication.ShareGuard;
-import io.evenkeel.store.Cut;
+import io.evenkeel.replication.SimIndex;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
@@ -82,15 +82,25 @@ final class ChasingSearches {
 
     private void search() {
       if (server.answers(ledger, group.id(), asOf)) {
-        List<Listing> hits =
-            server.run().index().searchable(group.id(), ledger.indexId, asOf.ranges());
-        ifPassed(pass.clear(group.id(), owner, Cut.NONE), () -> show(hits));
+        SimIndex.View view =
+            server.run().index().open(group.id(), ledger.indexId, asOf.ranges(), pass);
+        ifPassed(pass.clear(group.id(), owner, view.shown()), () -> keep(view.listings()));
+      }
+    }
+
+    /** As an asker does. No simulated clock is 1% slower than the true one. */
+    private void keep(List<Listing> hits) {
+      long nanos = pass.earlyNanos();
+      if (nanos <= 0) {
+        show(hits);
+      } else {
+        cluster.world.after(Duration.ofNanos(nanos + nanos / 100), () -> show(hits));
       }
     }
 
     private void show(List<Listing> hits) {
       for (Listing hit : hits) {
-        if (hit.owner().at(group.generation()) == owner) {
+        if (!ledger.closed && hit.owner().at(group.generation()) == owner) {
           for (IdHistory id : ids()) {
             if (id.id.equals(hit.id())) {
               id.found(hit, floors.get(id.id), this);

@@ -111,6 +111,9 @@ final class Run extends SeededRun {
     SimServer run = cluster.any(cluster.servers).run();
     if (run != null) {
       run.index().hesitate(cluster.upTo(Duration.ofMillis(pick(50, 600))));
+      if (random.nextInt(4) == 0) {
+        run.index().forgetReplaced();
+      }
     }
   }
 
