@@ -23,7 +23,10 @@ public final class DirectAsks {
     this.calls = calls;
   }
 
-  /** Gives the shares' hits, or nothing if the server refuses any or does not answer. */
+  /**
+   * Gives the shares' hits, or nothing if the server refuses any or does not answer. As a router
+   * does, it drops an answer by a definition that has been replaced.
+   */
   public CompletableFuture<Optional<List<Hit>>> ask(
       Address server, List<Share> shares, long indexId, long mapVersion, Plan plan) {
     var frame =
@@ -48,6 +51,7 @@ public final class DirectAsks {
             (reply, _) ->
                 Optional.ofNullable(reply)
                     .filter(got -> !got.isRefusal() && got.leftOut().isEmpty())
+                    .filter(got -> got.coverage().redefinedBy() == 0)
                     .map(
                         got ->
                             new PackedAnswers(got.answers(), new Glossary()).read(0, plan).hits()));

@@ -133,7 +133,8 @@ public final class SimIndex implements ChangeListener, IndexProgress {
       found.addAll(held.at(shown.get(copy)));
     }
     found.removeIf(
-        each -> each.deleted() || each.indexId() != indexId || ranges.groupOf(each.hash()) != group);
+        each ->
+            each.deleted() || each.indexId() != indexId || ranges.groupOf(each.hash()) != group);
     return new View(found, copy -> shown.getOrDefault(copy, Long.MAX_VALUE));
   }
 

@@ -121,7 +121,9 @@ public final class SimWorld {
     this.weather = weather;
   }
 
-  /** Gives one direction of one link its own weather, and a delay that every message has besides. */
+  /**
+   * Gives one direction of one link its own weather, and a delay that every message has besides.
+   */
   public void weather(Address from, Address to, Duration leastDelay, Weather weather) {
     paths.put(new Link(from, to), new Path(leastDelay, weather));
   }

@@ -23,7 +23,9 @@ final class Chasers {
   private final ShareSearches shares;
   private final MemberGets gets;
 
-  /** How often a probe is a get, or goes through a router. Either hides what the others could show. */
+  /**
+   * How often a probe is a get, or goes through a router. Either hides what the others could show.
+   */
   private final double getChance;
 
   private final double routerChance;

@@ -44,7 +44,8 @@ final class MemberGets {
     var ids = List.of(Wanted.newest(id.id));
     node.network()
         .send(
-            server.address(), new ReadIds(sent.size(), indexId, Excerpt.WHOLE, ids, 1 << 20, false));
+            server.address(),
+            new ReadIds(sent.size(), indexId, Excerpt.WHOLE, ids, 1 << 20, false));
     sent.add(new Get(id, server.name(), cluster.world.nowNanos()));
   }
 

@@ -36,7 +36,11 @@ final class PinnedReaders {
   private boolean opening;
 
   PinnedReaders(
-      SimCluster cluster, ApiClient client, Tally tally, ApiIndex index, List<RaceHistory> lasting) {
+      SimCluster cluster,
+      ApiClient client,
+      Tally tally,
+      ApiIndex index,
+      List<RaceHistory> lasting) {
     this.cluster = cluster;
     this.client = client;
     this.tally = tally;
@@ -107,7 +111,8 @@ final class PinnedReaders {
   }
 
   private void requireLasting(Set<String> shown, JsonNode page, Look look) {
-    Violation.unless(shown.containsAll(lasting), () -> look + " ends with only " + shown + ": " + page);
+    Violation.unless(
+        shown.containsAll(lasting), () -> look + " ends with only " + shown + ": " + page);
   }
 
   /** A view that has ended gives a 404. */

@@ -282,7 +282,10 @@ final class RaceHistory {
       if (causes.size() == 1) {
         long lagNanos = ofSearches ? Searches.VISIBILITY_NANOS : 0;
         boolean dated = !ofSearches || start == Start.FIRST_SIGHT;
-        causes.getFirst().delete.wasCurrent(dated ? look.fromNanos - lagNanos : 0, look.toNanos, look);
+        causes
+            .getFirst()
+            .delete
+            .wasCurrent(dated ? look.fromNanos - lagNanos : 0, look.toNanos, look);
       }
     }
   }

@@ -9,10 +9,10 @@ import java.util.stream.LongStream;
 /**
  * Runs a range of seeds on all cores. As a program it takes {@code FIRST COUNT}, or one seed, which
  * it replays with its faults and the nodes' logs on the simulated clock. With {@code
- * -Dsim.whole=api}, {@code chases}, {@code holdups}, {@code recoveries}, {@code restarts} or {@code scrolls}, the
- * nodes are whole. With {@code -Dsim.late=true} instead, a further client sends late writes. With
- * {@code -Dsim.chased=true}, searches also chase the writes. With {@code -Dsim.oldest=true}, nodes
- * stay at the oldest feature level.
+ * -Dsim.whole=api}, {@code chases}, {@code holdups}, {@code recoveries}, {@code restarts} or {@code
+ * scrolls}, the nodes are whole. With {@code -Dsim.late=true} instead, a further client sends late
+ * writes. With {@code -Dsim.chased=true}, searches also chase the writes. With {@code
+ * -Dsim.oldest=true}, nodes stay at the oldest feature level.
  */
 public final class Seeds {
   private static final Map<String, Kind> WHOLE =

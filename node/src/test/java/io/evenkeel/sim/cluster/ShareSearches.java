@@ -103,7 +103,8 @@ final class ShareSearches {
       String what = shares + " from " + server.name() + " as of map " + asOf.version();
       // In an event of its own, because a future would swallow the violation.
       var reply = asks.ask(server.address(), shares, indexId, asOf.version(), NUMBERS);
-      Runnable check = () -> reply.join().ifPresent(hits -> take(shares, hits, since(askedNanos, what)));
+      Runnable check =
+          () -> reply.join().ifPresent(hits -> take(shares, hits, since(askedNanos, what)));
       var _ = reply.whenComplete((_, _) -> cluster.world.after(Duration.ZERO, check));
     }
 
