@@ -191,10 +191,12 @@ final class ChaseRun extends SeededRun {
 
   private void redefine() {
     String analyzer = redefinitions++ % 2 == 0 ? "whitespace" : "standard";
-    String body = "{'mappings': {'properties': {'title': {'type': 'text', 'analyzer': '%s'}}}}";
+    String body =
+        "{'mappings': {'properties': {'title': {'type': 'text', 'analyzer': '%s'}}}}"
+            .formatted(analyzer);
     trace.accept("REDEFINITION");
     client.send(
-        SnapshotRun.call("POST", "/jobs/_redefine", body.formatted(analyzer)),
+        SnapshotRun.call("POST", "/jobs/_redefine", body),
         answer -> tally.add(REDEFINED, answer.status() == 200 ? 1 : 0),
         () -> {});
   }
