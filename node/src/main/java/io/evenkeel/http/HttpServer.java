@@ -152,6 +152,15 @@ public final class HttpServer implements AutoCloseable {
     return server;
   }
 
+  /**
+   * For a server whose routes never ask when a request came. Dating requests closely wakes each
+   * thread 250 times a second.
+   */
+  public void stopPolling() {
+    ((PollingThread) listener.eventLoop()).letSleep();
+    ioThreads.forEach(thread -> ((PollingThread) thread).letSleep());
+  }
+
   /** What health is to say of the users who are shut out. */
   public List<String> userProblems() {
     return users == null ? List.of() : users.get().problems();

@@ -26,9 +26,15 @@ class PollingThread extends SingleThreadIoEventLoop {
   private long passNanos = Clock.SYSTEM.nowNanos();
   private long polledNanos = passNanos;
   private boolean wakes;
+  private volatile boolean maySleep;
 
   PollingThread(@Nullable IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers) {
     super(parent, executor, handlers);
+  }
+
+  /** Ends the polls of an idle thread. Its times stay true, but can be far in the past. */
+  final void letSleep() {
+    maySleep = true;
   }
 
   /** When the current pass over the sockets began, or else the last. */
@@ -52,7 +58,7 @@ class PollingThread extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    if (!wakes && getNumOfRegisteredChannels() > 0 && !isShuttingDown()) {
+    if (!wakes && !maySleep && getNumOfRegisteredChannels() > 0 && !isShuttingDown()) {
       wakes = true;
       var _ = schedule(() -> wakes = false, PERIOD.toNanos(), TimeUnit.NANOSECONDS);
     }

@@ -43,7 +43,7 @@ final class MetricsOption {
               .toList(),
           Thread::startVirtualThread,
           MemoryBudget.ofHeap(),
-          new Departure(Clock.SYSTEM));
+          new Departure(Clock.SYSTEM)).stopPolling();
     }
   }
 }

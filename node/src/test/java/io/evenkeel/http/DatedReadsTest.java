@@ -33,6 +33,20 @@ class DatedReadsTest extends EchoingServer {
   }
 
   @Test
+  void aServerThatStopsPollingStillAnswersWithTrueBounds() throws Exception {
+    server.stopPolling();
+    client.post("/_echo", "{}").reply();
+    Thread.sleep(WAIT);
+    long before = now();
+    client.head("POST /_bounds");
+    long after = now();
+
+    Arrived came = bounds(client);
+    assertThat(came.earliestNanos()).isLessThanOrEqualTo(after);
+    assertThat(came.latestNanos()).isGreaterThanOrEqualTo(before);
+  }
+
+  @Test
   void itDoesNotTakeTheDateOfARequestBehindIt() throws Exception {
     client.post("/_echo", "{}").reply();
     var stall = stall();
