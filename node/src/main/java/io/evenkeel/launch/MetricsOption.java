@@ -36,14 +36,15 @@ final class MetricsOption {
       Monitoring.watchProcess(node.data());
       var http = new HttpSettings(node.bindHost(), port, settings.httpSecurity());
       HttpServer.start(
-          http,
-          Stream.concat(
-                  Stream.of(Monitoring.metricsRoute()),
-                  Monitoring.probes(() -> ready.getAsBoolean()).stream())
-              .toList(),
-          Thread::startVirtualThread,
-          MemoryBudget.ofHeap(),
-          new Departure(Clock.SYSTEM)).stopPolling();
+              http,
+              Stream.concat(
+                      Stream.of(Monitoring.metricsRoute()),
+                      Monitoring.probes(() -> ready.getAsBoolean()).stream())
+                  .toList(),
+              Thread::startVirtualThread,
+              MemoryBudget.ofHeap(),
+              new Departure(Clock.SYSTEM))
+          .stopPolling();
     }
   }
 }

@@ -235,6 +235,7 @@ public final class ServerWiring implements AutoCloseable {
 
   public void start() {
     placement.moveWith(replication);
+    replication.yieldTo(this::searches);
     replication.start();
   }
 

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A server's door for writes: it admits each attempt at most once, and only before its expiry. */
@@ -56,6 +57,7 @@ public final class Admissions {
   private final IntFunction<@Nullable Leader> leaders;
   private final Parked parked;
   private final WaitingParts waiting;
+  private final WritePace pace;
 
   private final Map<Lane, Waitlist> waitlists = new LinkedHashMap<>();
 
@@ -73,6 +75,12 @@ public final class Admissions {
     this.leaders = leaders;
     parked = new Parked(host.loop);
     waiting = new WaitingParts(host.loop);
+    pace = new WritePace(host.loop, () -> host.neighbours.idlePercent(host.self));
+  }
+
+  /** Takes the count of the searches that this server has answered, before the first tick. */
+  public void yieldTo(LongSupplier searches) {
+    pace.yieldTo(searches);
   }
 
   /** Any thread may call. */
@@ -162,10 +170,7 @@ public final class Admissions {
     boolean few =
         offers.stream().mapToInt(each -> each.part.ops().size() + each.part.settled().size()).sum()
             <= FEW_WRITES;
-    host.offLoop(
-        () -> readAhead(offers, few),
-        read -> read.forEach(each -> parked.offer(each, rank(each.part))),
-        few);
+    host.offLoop(() -> readAhead(offers, few), pace::submit, few);
   }
 
   /** Hands on the part with all its writes, to begin or to wait, unless it is to be turned away. */
@@ -299,6 +304,9 @@ public final class Admissions {
     Receipt receipt = sequencer.log();
 
     if (receipt == null) {
+      if (sequencer.lacksTurn()) {
+        pace.rest(); // So few may be in flight that the time of each limits the rate.
+      }
       if (sequencer.lacksRoom()) {
         offer.lackedRoom = true;
         offer.endJob(); // It waits at no cost, and must hold up no other.
@@ -399,7 +407,7 @@ public final class Admissions {
   }
 
   /** Each try at a part checks everything again, its expiry included. */
-  private final class Offer implements Parked.Attempt, IdQueue.Contender {
+  private final class Offer implements Parked.Attempt, IdQueue.Contender, WritePace.Ready {
     private final Address from;
     private final WriteAttempt attempt;
     private final Sent sending;
@@ -413,7 +421,7 @@ public final class Admissions {
     private final Leader leader;
     private boolean logged;
 
-    /** When its part was first tried, on that leader's clock. */
+    /** When its part was first held or tried, on that leader's clock. */
     private long cameAt = Long.MAX_VALUE;
 
     Offer(Address from, WriteAttempt attempt, Sent sending, Part part, Leader leader) {
@@ -435,6 +443,22 @@ public final class Admissions {
         leader.queue.leave(this);
       }
       return obstacle;
+    }
+
+    @Override
+    public void admit() {
+      parked.offer(this, rank(part));
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return leader.queue.cameAt(part, Long.MAX_VALUE) != Long.MAX_VALUE;
+    }
+
+    /** Or it would seem to overtake the attempts that are sent while it waits. */
+    @Override
+    public void held() {
+      cameAt = leader.clockNanos();
     }
 
     @Override
@@ -524,6 +548,7 @@ public final class Admissions {
 
   public void tick() {
     host.loop.requireInLoop();
+    pace.tick();
     parked.expire();
     waiting.expire();
     waitlists.values().forEach(Waitlist::tick);

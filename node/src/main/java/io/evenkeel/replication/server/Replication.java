@@ -59,6 +59,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,6 +97,11 @@ public final class Replication implements ShareGuard, Mover {
   /** To be called before {@link #start}. */
   public void watchExitWith(ExitWatch watch) {
     host.neighbours.watchExitWith(watch);
+  }
+
+  /** Takes the count of the searches that this server has answered, before {@link #start}. */
+  public void yieldTo(LongSupplier searches) {
+    admissions.yieldTo(searches);
   }
 
   /** Opens this server's groups and starts to take part in them. The run must be registered. */
