@@ -12,9 +12,9 @@ Kind: wrong answer
 **Fix.** A count is published only if every owner answered with a ready index, or the index has grown by 5% all the same, or there is none yet. The root hands each version to the next two
 servers, and inherits from them after a restart.
 
-**Limit.** Growth under an absence is counted without the absent listings. The other choice was to rank a whole first load by the weights of an empty index.
+That still counted growth without the absent listings, until [other members covered for them](absent-server-skews-scores.md).
 
 **Tests.** `KeepersTest`. `RedefinitionIT.theRootsDeathChangesNoScoreAtEitherRouter` compares searches through two routers, with no writes. We first put back that
 class's earlier comparison, and it failed: it follows writes, and a refresh renews the weights at once only on its own router, and half a second later on others. `RecountScheduleTest` asserted that age earns a count during an absence, and now asserts the opposite.
 
-**Cost.** Two more servers hold up to 32 MiB of versions. While an owner is away, weights do not follow deletes or edits.
+**Cost.** Two more servers hold up to 32 MiB of versions.

@@ -72,12 +72,12 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
     }
   }
 
-  /** The same for a server's shares of some groups, as a search of that map sees them. */
+  /** The same for the shares that a server counts in some groups, as a search sees them. */
   <T> T readServed(
-      ClusterMap asOf, int server, List<Integer> groups, Function<ServedListings, T> reading) {
+      Counters counters, int server, List<Integer> groups, Function<ServedListings, T> reading) {
     Snapshot acquired = acquire();
     try {
-      return reading.apply(acquired.served(asOf, server, groups, backlog));
+      return reading.apply(acquired.served(counters.map(), counters.sharesOf(server, groups), server, backlog));
     } finally {
       acquired.release();
     }

@@ -193,12 +193,12 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     return level == DiskSpace.Level.AMPLE && lacksMemory() ? DiskSpace.Level.LOW : level;
   }
 
-  /** Reads this server's shares of an index as of a map. Their segments must not escape. */
-  public <T> T readServed(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
+  /** Reads the shares of an index that this server counts. Their segments must not escape. */
+  public <T> T readServed(Edition edition, Counters counters, Function<ServedListings, T> reading) {
     ServerIndex index = index(edition);
     return index == null
         ? reading.apply(new ServedListings(List.of(), 0))
-        : index.readServed(asOf, parts.self(), ownedGroups.in(asOf), reading);
+        : index.readServed(counters, parts.self(), ownedGroups.in(counters.map()), reading);
   }
 
   private List<Integer> groupsOwnedIn(ClusterMap map) {

@@ -69,20 +69,28 @@ final class Snapshot {
     return served;
   }
 
-  /** A server's shares of some groups as of a map, on whichever shelves they are. */
-  ServedListings served(ClusterMap asOf, int server, List<Integer> groups, Backlog backlog) {
-
-    List<Integer> answered =
-        groups.stream().filter(group -> !answering(asOf, group, backlog).isEmpty()).toList();
-    boolean whole = answered.size() == groups.size();
-    List<LiveSegment> all = sharesOf(server, groups, asOf);
-    long count = ServedListings.countOf(whole ? all : sharesOf(server, answered, asOf));
-    return new ServedListings(all, served.revision(), count, whole);
+  /** The shares of those owners, by group, as of a map, on whichever shelves they are. */
+  ServedListings served(ClusterMap asOf, Map<Integer, Set<Integer>> shares, int self, Backlog backlog) {
+    var answered = new HashMap<>(shares);
+    long revision = served.revision();
+    for (var each : shares.entrySet()) {
+      List<Copy> copies = answering(asOf, each.getKey(), backlog);
+      if (copies.isEmpty()) {
+        answered.remove(each.getKey());
+      } else if (!each.getValue().equals(Set.of(self))) {
+        // The standby shelves have no revision.
+        revision += copies.stream().mapToLong(copy -> copy.mark.position()).sum();
+      }
+    }
+    boolean whole = answered.size() == shares.size();
+    List<LiveSegment> all = within(shares, asOf);
+    long count = ServedListings.countOf(whole ? all : within(answered, asOf));
+    return new ServedListings(all, revision, count, whole);
   }
 
-  private List<LiveSegment> sharesOf(int server, List<Integer> groups, ClusterMap asOf) {
+  private List<LiveSegment> within(Map<Integer, Set<Integer>> shares, ClusterMap asOf) {
     Map<Integer, Selection.Owners> owners = new HashMap<>();
-    groups.forEach(group -> owners.put(group, ownersIn(asOf, group, Set.of(server))));
+    shares.forEach((group, servers) -> owners.put(group, ownersIn(asOf, group, servers)));
     var selection = new Selection(asOf.ranges().atDepth(0), owners);
     return segments.stream()
         .map(live -> live.within(selection))

@@ -1,5 +1,6 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.index.Counters;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.carrotsearch.hppc.LongLongHashMap;
@@ -36,19 +37,21 @@ import org.jspecify.annotations.Nullable;
 final class Census {
 
   /**
-   * Asks each server for the counts of its shares.
+   * Asks each server for the counts of the shares that fall to it.
    *
    * @param mapVersion as of which all count, so that a listing that moves is counted once. A server
    *     that cannot gives no answer. With 0, each counts what it has
    * @param recount names the tally that each is to keep, if any
+   * @param excused see {@link Counters}
    */
   @Tag("Publisher$AskCounts")
-  record AskCounts(Edition edition, @Since(16) Long mapVersion, @Since(17) @Nullable Long recount)
+  record AskCounts(Edition edition, @Since(16) Long mapVersion, @Since(17) @Nullable Long recount, @Since(Counters.LEVEL) @Nullable List<Integer> excused)
       implements Question<TermCounts> {
-    AskCounts(Edition edition, Long mapVersion, @Nullable Long recount) {
+    AskCounts(Edition edition, Long mapVersion, @Nullable Long recount, @Nullable List<Integer> excused) {
       this.edition = edition;
       this.mapVersion = Objects.requireNonNullElse(mapVersion, 0L);
       this.recount = recount;
+      this.excused = excused;
     }
 
     @Override
@@ -85,6 +88,7 @@ final class Census {
   record Order(
       Edition edition,
       long mapVersion,
+      List<Integer> excused,
       Duration timeout,
       Limit spelled,
       RareLimit rare,
@@ -113,7 +117,7 @@ final class Census {
         ask ->
             mapFor(ask)
                 .thenApplyAsync(
-                    asOf -> index.read(ask.edition, asOf, served -> countOwn(ask, served)),
+                    asOf -> index.read(ask.edition, counters(ask, asOf), served -> countOwn(ask, served)),
                     counting),
         (some, more) -> some.plus(more, passedUp()));
     tree.register(
@@ -143,6 +147,13 @@ final class Census {
                     .orElseThrow(() -> ApiException.blocked("that map is no longer kept")));
   }
 
+  private static Counters counters(AskCounts ask, ClusterMap asOf) {
+    if (ask.excused == null && ask.mapVersion != 0 && asOf.featureLevel() >= Counters.LEVEL) {
+      throw ApiException.blocked("a server that has just started passed the question on in part");
+    }
+    return new Counters(asOf, Objects.requireNonNullElse(ask.excused, List.of()));
+  }
+
   private TermCounts countOwn(AskCounts ask, ServedListings served) {
     if (ask.mapVersion != 0 && !served.whole()) {
       throw ApiException.blocked("some shares cannot be counted as of that map");
@@ -161,7 +172,7 @@ final class Census {
 
   private CompletableFuture<Optional<Result>> take(Order order, boolean tallied) {
     Long recount = tallied ? loop.random().nextLong() : null;
-    return tree.gather(new AskCounts(order.edition, order.mapVersion, recount), order.timeout)
+    return tree.gather(new AskCounts(order.edition, order.mapVersion, recount, order.excused), order.timeout)
         .thenComposeAsync(
             gathered -> {
               TermCounts all = gathered.answer();

@@ -1,5 +1,8 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.index.Counters;
+import io.evenkeel.wire.Since;
+import java.util.function.BiFunction;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.index.Edition;
@@ -45,24 +48,33 @@ public final class Publisher {
   private static final Duration SIZE_TIMEOUT = Sizes.TIMEOUT;
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Lends out the listings of an index that this server serves as of a map. */
+  /** Lends out the listings of an index that this server counts. */
   public interface ServingIndex {
-    <T> T read(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading);
+    <T> T read(Edition edition, Counters counters, Function<ServedListings, T> reading);
   }
 
   /**
    * The stamp differs whenever any server's index does.
    *
    * @param ready whether every index that answered has read all its listings
+   * @param unready the servers of the others, if they have said who they are
    */
-  record Size(long listings, long stamp, boolean ready) {
+  record Size(long listings, long stamp, boolean ready, @Since(Counters.LEVEL) List<Integer> unready) {
+    Size {
+      unready = Objects.requireNonNullElse(unready, List.of());
+    }
+
+    Size(long listings, long stamp, boolean ready) {
+      this(listings, stamp, ready, List.of());
+    }
+
     /** One that equals no answer. */
     static Size of(long listings) {
       return new Size(listings, -1, false);
     }
 
     Size plus(Size other) {
-      return new Size(listings + other.listings, stamp + other.stamp, ready && other.ready);
+      return new Size(listings + other.listings, stamp + other.stamp, ready && other.ready, Stream.concat(unready.stream(), other.unready.stream()).sorted().toList());
     }
   }
 
@@ -76,11 +88,9 @@ public final class Publisher {
       Sizes sizes,
       Census census,
       Announcements announcements,
-      ShapeCache<Optional<Set<Integer>>> owners,
       Path indexFolder) {}
 
   private final Edition edition;
-  private final ShapeCache<Optional<Set<Integer>>> owners;
   private final Loop loop;
   private final Tree tree;
   private final MapSource maps;
@@ -119,7 +129,6 @@ public final class Publisher {
     census = host.census;
     downloads = new Downloads(edition, calls);
     announcements = host.announcements;
-    owners = host.owners;
     numbers =
         new VersionNumbers(
             host.indexFolder.resolve(edition.folderName(), "statistics"),
@@ -142,12 +151,12 @@ public final class Publisher {
       Predicate<Edition> ready,
       Executor counting,
       Path indexFolder) {
-    Function<Edition, Size> own =
-        edition -> {
+    BiFunction<Edition, Counters, Size> own =
+        (edition, counters) -> {
           boolean isReady = ready.test(edition);
           return index.read(
               edition,
-              maps.current(),
+              counters,
               served -> new Size(served.count(), served.revision(), isReady && served.whole()));
         };
     startMeasuring(loop, calls, tree, maps, index, own, counting, indexFolder);
@@ -160,7 +169,7 @@ public final class Publisher {
       Tree tree,
       MapSource maps,
       ServingIndex index,
-      Function<Edition, Size> own,
+      BiFunction<Edition, Counters, Size> own,
       Executor counting,
       Path indexFolder) {
     var host =
@@ -173,7 +182,6 @@ public final class Publisher {
             new Sizes(loop, calls, tree, maps, own),
             new Census(loop, tree, maps, index, counting),
             new Announcements(),
-            new ShapeCache<>(Publisher::ownersIfAllServe),
             indexFolder);
     var byEdition = new LinkedHashMap<Edition, Publisher>();
     Supplier<Map<Edition, Publisher>> current =
@@ -314,7 +322,7 @@ public final class Publisher {
                   size != null
                       && (recounts.isDue(
                               size,
-                              isWhole(size, poll.missing(), maps.current()),
+                              sizes.isWhole(poll, edition, poll.missing(), maps.current()),
                               asked,
                               loop.nowNanos())
                           || versions.newest() == null);
@@ -353,33 +361,17 @@ public final class Publisher {
     }
   }
 
-  /** Whether every listing is in the answer. An owner that is gone has some until they move. */
-  private boolean isWhole(Size size, List<Integer> missing, ClusterMap asOf) {
-    return size.ready()
-        && owners.in(asOf).filter(all -> Collections.disjoint(all, missing)).isPresent();
-  }
-
-  private static Optional<Set<Integer>> ownersIfAllServe(ClusterMap map) {
-    var owners = new HashSet<Integer>();
-    for (Group group : map.groups()) {
-      if (!map.serving(group).containsAll(group.owners())) {
-        return Optional.empty();
-      }
-      owners.addAll(group.owners());
-    }
-    return Optional.of(owners);
-  }
-
   private CompletableFuture<Void> recount(Size size, Sizes.Poll poll) {
     long startNanos = loop.nowNanos();
     ClusterMap asOf = maps.current();
-    boolean exact = isWhole(size, poll.missing(), asOf);
-    Predicate<List<Integer>> whole = missing -> exact && isWhole(size, missing, asOf);
+    boolean exact = sizes.isWhole(poll, edition, poll.missing(), asOf);
+    Predicate<List<Integer>> whole = missing -> sizes.isWhole(poll, edition, missing, asOf);
     Published last = versions.newest();
     var order =
         new Census.Order(
             edition,
             exact ? asOf.version() : 0,
+            poll.excused(edition),
             // A server that has not given its size would hold the count up for all the longer time.
             sizes.anyIsSilent(poll.missing()) ? SIZE_TIMEOUT : COUNT_TIMEOUT,
             Limit.published(asOf.indexes().size()),
@@ -388,15 +380,14 @@ public final class Publisher {
             last != null && last.counts().floor() > 0,
             missing ->
                 tree.succession().isMostlyHeard(missing)
-                    && (whole.test(missing)
-                        || recounts.hasOutgrown(size)
+                    && ((exact ? whole.test(missing) : recounts.hasOutgrown(size))
                         || versions.newest() == null));
     return census
         .take(order)
         .thenAcceptAsync(
             taken -> {
               recounts.ended(startNanos, loop.nowNanos());
-              taken.ifPresent(result -> publish(result, size, whole.test(result.missing())));
+              taken.ifPresent(result -> publish(result, size, exact && whole.test(result.missing())));
             },
             loop);
   }

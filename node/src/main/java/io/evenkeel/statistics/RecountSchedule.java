@@ -37,7 +37,7 @@ final class RecountSchedule {
    * Judges the index's present size.
    *
    * @param whole whether every listing is in it. If not, a count would change scores for no cause
-   *     but a server's absence, so only plain growth earns one
+   *     but a server's absence, so it must have outgrown the last
    * @param asked whether a client has refreshed
    */
   boolean isDue(Size size, boolean whole, boolean asked, long nowNanos) {
@@ -48,18 +48,16 @@ final class RecountSchedule {
     boolean rested = atRest || (whole && urgent) || nowNanos - restUntilNanos >= 0;
     return rested
         && !size.equals(lastCounted)
-        && (hasOutgrown(size)
-            || (whole
-                && (size.listings() < SMALL_INDEX
+        && (whole
+                ? size.listings() < SMALL_INDEX
                     || ofUnknownAge
                     || drift >= (atRest ? DRIFT_AT_REST : DRIFT_UNDER_WRITES)
-                    || nowNanos - countedAtNanos > MAX_AGE.toNanos())));
+                    || nowNanos - countedAtNanos > MAX_AGE.toNanos() : hasOutgrown(size));
   }
 
-  /** Whether so many listings are well above those last counted. */
+  /** Whether the last count lacks most of these listings, so that even a partial one is better. */
   boolean hasOutgrown(Size size) {
-    return (size.listings() - lastCounted.listings()) / (size.listings() + 1.0)
-        >= DRIFT_UNDER_WRITES;
+    return size.listings() > 2 * lastCounted.listings();
   }
 
   /** For every recount, whether or not it gave counts. */

@@ -1,5 +1,13 @@
 package io.evenkeel.statistics;
 
+import static java.util.Collections.disjoint;
+import io.evenkeel.index.Counters;
+import io.evenkeel.wire.Since;
+import java.util.function.BiFunction;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.index.Edition;
@@ -40,7 +48,12 @@ final class Sizes {
   /** When writes begin everywhere, the first few servers to say so are enough. */
   private static final int TELLERS_PER_PERIOD = 64;
 
-  record Ask(List<Edition> editions) implements Question<Answer> {}
+  /** It has the servers that are {@linkplain Counters excused} in each edition. */
+  record Ask(List<Edition> editions, @Since(Counters.LEVEL) Map<Edition, List<Integer>> excused) implements Question<Answer> {
+    Ask {
+      excused = Objects.requireNonNullElse(excused, Map.of());
+    }
+  }
 
   record Answer(Map<Edition, Size> sizes) {
     Answer plus(Answer other) {
@@ -53,27 +66,34 @@ final class Sizes {
   /** A server's sizes are no longer those that it last gave. */
   record Changed() implements NodeRequest<Boolean> {}
 
-  /** The sums, and the ids of the servers that they lack. */
-  record Poll(Map<Edition, Size> sizes, List<Integer> missing) {}
+  /** The sums, the ids of the servers that gave no answer, and those that were excused. */
+  record Poll(Map<Edition, Size> sizes, List<Integer> missing, Map<Edition, List<Integer>> excused) {
+    List<Integer> excused(Edition edition) {
+      return excused.getOrDefault(edition, List.of());
+    }
+  }
 
   private final Loop loop;
   private final Calls calls;
   private final Tree tree;
   private final MapSource maps;
-  private final Function<Edition, Size> own;
+  private final BiFunction<Edition, Counters, Size> own;
+  private final ShapeCache<Optional<Set<Integer>>> usualCounters =
+      new ShapeCache<>(map -> new Counters(map, List.of()).all());
   private final SpacedCall<Poll> polls;
 
   // As any server.
   private Answer given = new Answer(Map.of());
+  private Map<Edition, List<Integer>> excused = Map.of();
   private long givenNanos;
   private int turn;
 
   // As the root.
-  private Poll last = new Poll(Map.of(), List.of());
+  private Poll last = new Poll(Map.of(), List.of(), Map.of());
   private ClusterMap polledIn = ClusterMap.EMPTY;
   private boolean unsettled;
 
-  Sizes(Loop loop, Calls calls, Tree tree, MapSource maps, Function<Edition, Size> own) {
+  Sizes(Loop loop, Calls calls, Tree tree, MapSource maps, BiFunction<Edition, Counters, Size> own) {
     this.loop = loop;
     this.calls = calls;
     this.tree = tree;
@@ -135,6 +155,7 @@ final class Sizes {
   }
 
   private CompletableFuture<Answer> answer(Ask ask) {
+    excused = ask.excused;
     given = measure(ask.editions);
     givenNanos = loop.nowNanos();
     return completedFuture(given);
@@ -142,21 +163,74 @@ final class Sizes {
 
   private Answer measure(List<Edition> editions) {
     var sizes = new LinkedHashMap<Edition, Size>();
-    editions.forEach(edition -> sizes.put(edition, own.apply(edition)));
+    ClusterMap map = maps.current();
+    for (Edition edition : editions) {
+      Size size = own.apply(edition, new Counters(map, excused.getOrDefault(edition, List.of())));
+      sizes.put(edition, size.ready() ? size : new Size(size.listings(), size.stamp(), false, self(map)));
+    }
     return new Answer(sizes);
   }
 
-  private CompletableFuture<Poll> gather() {
-    return tree.gather(new Ask(Edition.all(maps.current())), TIMEOUT)
-        .thenApplyAsync(this::note, loop);
+  private List<Integer> self(ClusterMap map) {
+    return map.servers().stream()
+        .filter(each -> each.live() && each.address().equals(calls.self()))
+        .map(ServerInfo::id)
+        .toList();
   }
 
-  private Poll note(Gathered<Answer> gathered) {
+  /** If it shows that other servers are to be excused, it is made again, unless it was slow. */
+  private CompletableFuture<Poll> gather() {
+    long startNanos = loop.nowNanos();
+    return gatherOnce()
+        .thenComposeAsync(
+            poll ->
+                poll.excused.equals(toExcuse()) || loop.nowNanos() - startNanos > PERIOD.toNanos()
+                    ? completedFuture(poll)
+                    : gatherOnce(),
+            loop);
+  }
+
+  private CompletableFuture<Poll> gatherOnce() {
+    var ask = new Ask(Edition.all(maps.current()), toExcuse());
+    return tree.gather(ask, TIMEOUT).thenApplyAsync(gathered -> note(ask, gathered), loop);
+  }
+
+  /** Those that the last poll found silent or unready. The map tells of those that are down. */
+  private Map<Edition, List<Integer>> toExcuse() {
+    ClusterMap map = maps.current();
+    var all = new LinkedHashMap<Edition, List<Integer>>();
+    if (map.featureLevel() >= Counters.LEVEL) {
+      List<Integer> silent = last.missing.stream().filter(id -> map.server(id).live()).toList();
+      last.sizes.forEach(
+          (edition, size) ->
+              all.put(edition, Stream.concat(silent.stream(), size.unready().stream()).toList()));
+      all.values().removeIf(List::isEmpty);
+    }
+    return all;
+  }
+
+  private Poll note(Ask ask, Gathered<Answer> gathered) {
     Answer answer = gathered.answer();
-    var poll = new Poll(answer == null ? Map.of() : answer.sizes, gathered.missing());
+    var poll = new Poll(answer == null ? Map.of() : answer.sizes, gathered.missing(), ask.excused);
     unsettled |= !poll.equals(last) || anyIsSilent(poll.missing);
     last = poll;
     return poll;
+  }
+
+  /** Whether every listing is counted, given those that a poll excused, without these servers. */
+  boolean isWhole(Poll poll, Edition edition, List<Integer> missing, ClusterMap asOf) {
+    Size size = poll.sizes.get(edition);
+    List<Integer> spared = poll.excused(edition);
+    // A rise of the feature level is no change of shape.
+    Optional<Set<Integer>> counters =
+        spared.isEmpty() && asOf.featureLevel() >= Counters.LEVEL
+            ? usualCounters.in(asOf)
+            : new Counters(asOf, spared).all();
+    return size != null
+        && (size.ready() || !size.unready().isEmpty())
+        && counters
+            .filter(all -> disjoint(all, missing) && disjoint(all, size.unready()))
+            .isPresent();
   }
 
   /** Whether any of these servers is taken to be running. */

@@ -30,6 +30,9 @@ public final class StatisticsClient {
   /** Long enough to outwait a frozen root, and ask the next. */
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A partial version keeps its number if a whole count bears it out. */
+  private static final Duration LONGEST_DECLINED = Duration.ofSeconds(10);
+
   private static final int VERSIONS_KEPT = 4;
   private static final int MOST_SERVERS_WITHOUT_MIRRORS = 64;
   private static final int MIRRORS = 4;
@@ -51,6 +54,7 @@ public final class StatisticsClient {
   private CompletableFuture<Void> lastFetch = completedFuture(null);
   private int announced;
   private int declined;
+  private long declinedNanos;
   private long fetchesBegun;
   private long newestFetch;
 
@@ -157,7 +161,9 @@ public final class StatisticsClient {
   synchronized void announced(int version) {
     boolean isNews = version != announced;
     announced = version;
-    if (version != newest.version() && version != declined && (isNews || lastFetch.isDone())) {
+    boolean isDeclined =
+        version == declined && loop.nowNanos() - declinedNanos < LONGEST_DECLINED.toNanos();
+    if (version != newest.version() && !isDeclined && (isNews || lastFetch.isDone())) {
       fetch();
     }
   }
@@ -167,6 +173,7 @@ public final class StatisticsClient {
     if (version == 0 || version == newest.version()) {
       return completedFuture(null);
     }
+    declined = 0;
     announced(version);
     return lastFetch;
   }
@@ -214,6 +221,7 @@ public final class StatisticsClient {
   private synchronized void adopt(Statistics statistics, long ticket) {
     if (statistics.fallShortOf(newest)) {
       declined = statistics.version(); // Its root has lost the counts, and most servers are away.
+      declinedNanos = loop.nowNanos();
     } else if (ticket > newestFetch) {
       newestFetch = ticket;
       newest = statistics;

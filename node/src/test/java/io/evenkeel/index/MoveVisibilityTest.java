@@ -88,7 +88,7 @@ class MoveVisibilityTest {
         .indexes()
         .readServed(
             Edition.searched(server.info()),
-            asOf,
+            new Counters(asOf, List.of()),
             served -> {
               assertThat(ServedListings.countOf(served.segments())).isEqualTo(served.count());
               return served.count();

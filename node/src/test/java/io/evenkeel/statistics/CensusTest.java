@@ -1,5 +1,6 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.index.Counters;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -192,7 +193,7 @@ class CensusTest {
       RareLimit limit, Predicate<List<Integer>> canLack) {
     var order =
         new Census.Order(
-            INDEX, 0, Duration.ofSeconds(3), new Limit(100, 3_200), limit, true, canLack);
+            INDEX, 0, List.of(), Duration.ofSeconds(3), new Limit(100, 3_200), limit, true, canLack);
     return CompletableFuture.completedFuture(order)
         .thenComposeAsync(censuses.getFirst()::take, nodes.getFirst());
   }
@@ -202,7 +203,7 @@ class CensusTest {
     var index =
         new Publisher.ServingIndex() {
           @Override
-          public <T> T read(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
+          public <T> T read(Edition edition, Counters counters, Function<ServedListings, T> reading) {
             return reading.apply(new ServedListings(SmallIndex.ofTitles(titles[server]), 0));
           }
         };

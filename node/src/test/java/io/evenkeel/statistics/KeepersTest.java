@@ -1,5 +1,7 @@
 package io.evenkeel.statistics;
 
+import java.util.stream.Stream;
+import io.evenkeel.index.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,6 +72,23 @@ class KeepersTest {
     world.runFor(Duration.ofMinutes(12));
 
     assertThat(newRouter().newest().version()).isEqualTo(before);
+  }
+
+  /** The map has it in sync, so only the root's polls tell that it cannot count. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void othersCountForAServerThatIsSilentOrHasClosedItsIndex(boolean silent) {
+    maps.apply(maps.current().raising(FeatureLevel.NEWEST));
+    Stream.of(nodes).forEach(node -> node.level().raise(FeatureLevel.NEWEST));
+    if (silent) {
+      nodes[1].crash(false);
+    } else {
+      rebuilding[1] = true;
+    }
+    listings[1] = 2;
+    listings[2] = 11;
+
+    assertThat(newRouter().newest().docCount("title")).isEqualTo(33);
   }
 
   private void loseEveryKeeper() {
@@ -273,7 +292,6 @@ class KeepersTest {
   }
 
   @Test
-  @KnownBug(value = "router-declines-true-counts-for-good", failsAt = "the router that missed it")
   void aRouterThatMissedAPurgeTakesItsCountsAfterSuchARestart() {
     var missing = new Address("router-missing", 1);
     SimNode node = world.boot(missing);
@@ -365,8 +383,9 @@ class KeepersTest {
     Publisher.ServingIndex index =
         new Publisher.ServingIndex() {
           @Override
-          public <T> T read(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
-            String[] titles = Collections.nCopies(listings[server], "nurse").toArray(String[]::new);
+          public <T> T read(Edition edition, Counters counters, Function<ServedListings, T> reading) {
+            int count = MockShares.countedBy(server, counters).map(each -> listings[each]).sum();
+            String[] titles = Collections.nCopies(count, "nurse").toArray(String[]::new);
             return reading.apply(new ServedListings(SmallIndex.ofTitles(titles), titles.length));
           }
         };

@@ -1,5 +1,6 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.index.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,7 +53,7 @@ class PublisherTest {
           tree,
           maps,
           this::count,
-          _ -> new Size(listingsEach, 0, true),
+          (_, _) -> new Size(listingsEach, 0, true),
           node,
           folder);
     }
@@ -75,7 +76,7 @@ class PublisherTest {
     for (; listingsEach <= 30_000; listingsEach += 5_000) {
       assertThat(countingsInAMinute()).isZero();
     }
-    // They now have more than all three had, which only new listings can explain.
+    listingsEach = 61_000; // The last count lacks most of what they now have.
     assertThat(countingsInAMinute()).isEqualTo(2);
   }
 
@@ -99,9 +100,9 @@ class PublisherTest {
     return countings;
   }
 
-  private <T> T count(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
+  private <T> T count(Edition edition, Counters counters, Function<ServedListings, T> reading) {
     countings++;
-    countedAsOf.add(asOf.version());
+    countedAsOf.add(counters.map().version());
     afterCounting.run();
     return reading.apply(new ServedListings(List.of(), 0));
   }

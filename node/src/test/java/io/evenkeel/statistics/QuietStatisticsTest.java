@@ -1,5 +1,6 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.index.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -166,7 +167,7 @@ class QuietStatisticsTest {
     var index =
         new Publisher.ServingIndex() {
           @Override
-          public <T> T read(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
+          public <T> T read(Edition edition, Counters counters, Function<ServedListings, T> reading) {
             return reading.apply(Objects.requireNonNullElse(listings[server], ONE));
           }
         };

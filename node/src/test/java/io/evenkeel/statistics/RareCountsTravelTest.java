@@ -1,5 +1,6 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.index.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,10 +61,12 @@ class RareCountsTravelTest {
     nodes[0].crash(false);
     maps.apply(new Command.MarkServer(maps.current().server(0).replica(), false));
 
-    Statistics after = newRouter().newest();
+    StatisticsClient router = newRouter();
+    var kept = router.pinned(version);
+    world.runFor(Duration.ofSeconds(5));
 
-    assertThat(after.version()).isEqualTo(version);
-    assertExact(after);
+    assertExact(kept.resultNow().orElseThrow());
+    assertExact(router.newest());
   }
 
   @Test
@@ -126,12 +129,18 @@ class RareCountsTravelTest {
   private void boot(int server) {
     SimNode node = world.boot(maps.current().server(server).address());
     nodes[server] = node;
-    List<LiveSegment> own = rebuilding || server > 4 ? List.of() : server == 4 ? SOME_TWICE : ONCE;
+    node.level().raise(FeatureLevel.NEWEST);
     var index =
         new Publisher.ServingIndex() {
           @Override
-          public <T> T read(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
-            return reading.apply(new ServedListings(own, 0));
+          public <T> T read(Edition edition, Counters counters, Function<ServedListings, T> reading) {
+            List<LiveSegment> counted =
+                MockShares.countedBy(server, counters)
+                    .filter(owner -> !rebuilding && owner <= 4)
+                    .mapToObj(owner -> owner == 4 ? SOME_TWICE : ONCE)
+                    .flatMap(List::stream)
+                    .toList();
+            return reading.apply(new ServedListings(counted, 0));
           }
         };
     var tree = new Tree(node.self(), maps, node.calls());

@@ -49,8 +49,9 @@ class RecountScheduleTest {
   }
 
   @Test
-  void onlyGrowthCountsWhileAServerIsAbsent() {
-    assertThat(recounts.isDue(new Size(1_100_000, 2, true), false, false, SOON)).isTrue();
+  void aPartialCountMustHaveTwiceTheListingsOfTheLast() {
+    assertThat(recounts.isDue(new Size(1_900_000, 2, true), false, false, SOON)).isFalse();
+    assertThat(recounts.isDue(new Size(2_100_000, 2, true), false, false, SOON)).isTrue();
     assertThat(
             recounts.isDue(
                 new Size(900_000, 3, true), false, false, Duration.ofMinutes(11).toNanos()))

@@ -1,5 +1,6 @@
 package io.evenkeel.sim.scale;
 
+import io.evenkeel.index.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.config.ClusterConfig;
@@ -275,7 +276,7 @@ final class ScaleCluster {
         .start();
   }
 
-  private <T> T readServed(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
+  private <T> T readServed(Edition edition, Counters counters, Function<ServedListings, T> reading) {
     return reading.apply(forStatistics);
   }
 }

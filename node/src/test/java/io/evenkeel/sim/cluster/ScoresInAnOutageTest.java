@@ -5,7 +5,6 @@ import static java.util.stream.IntStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Test;
 /** A complete answer is scored by the counts of all listings, whoever is or was away. */
 class ScoresInAnOutageTest {
   @Test
-  @KnownBug(value = "absent-server-freezes-weights", failsAt = "the word that became common")
   void editsChangeTheWeightsWhileAServerIsAway() {
     play(
         3,
@@ -36,7 +34,6 @@ class ScoresInAnOutageTest {
   }
 
   @Test
-  @KnownBug(value = "absent-server-skews-scores", failsAt = "the old listings' word")
   void growthWhileAServerIsAwayIsCountedWithItsListings() {
     play(
         3,
@@ -60,7 +57,6 @@ class ScoresInAnOutageTest {
 
   /** Servers 0 to 2 share a machine, and so a zone. They start before the others. */
   @Test
-  @KnownBug(value = "new-router-scores-by-survivors", failsAt = "the router that started")
   void aRouterThatStartsAfterAZonesLossScoresAsOneThatRanOn() {
     BackupScript story =
         Words.story(

@@ -1,5 +1,6 @@
 package io.evenkeel.sim.cluster;
 
+import io.evenkeel.index.Counters;
 import io.evenkeel.fanout.Answer;
 import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Job;
@@ -149,7 +150,7 @@ final class WideSearches {
     return group.owners().stream().mapToLong(owner -> matches(group.id(), owner)).sum();
   }
 
-  private static <T> T read(Edition edition, ClusterMap asOf, Function<ServedListings, T> reading) {
+  private static <T> T read(Edition edition, Counters counters, Function<ServedListings, T> reading) {
     return reading.apply(ONE_LISTING);
   }
 
