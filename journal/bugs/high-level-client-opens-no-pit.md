@@ -1,14 +1,14 @@
 # The high-level client cannot open a point in time
 
-Status: open
+Status: fixed
 Kind: other promise
 
 **Found by** a tester.
 
-**How it shows.** `RestHighLevelClient.createPit` always gets a 400, "this request does not support having a body". So does Spring Data's `openPointInTime` on that client.
+**How it showed.** `RestHighLevelClient.createPit` always gets a 400, "this request does not support having a body". So does Spring Data's `openPointInTime` on that client.
 
-**Suspected cause.** The client sends a body beside the URL's parameters, and the route in `PointsInTime.routes` takes none.
+**Cause.** The client sends a body beside the URL's parameters, and the route in `PointsInTime.routes` takes none.
 
-**To try.** Accept a small body there and ignore it.
+**Fix.** The route takes a body of up to 64 KiB, and ignores it.
 
-**Test.** `ClientCallsIT.aPointInTimeIsOpenedAsTheHighLevelClientAsks` is expected to fail. It sends such a request without the client.
+**Test.** `ClientCallsIT.aPointInTimeIsOpenedAsTheHighLevelClientAsks`. It sends such a request without the client.

@@ -1,12 +1,14 @@
 # The `search` command leaves out `search_as_you_type` fields
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester.
 
-**How it shows.** If titles have that type, `evenkeel search nurse` reports 0 matches and exits with 0. `--fields title` finds them.
+**How it showed.** If titles have that type, `evenkeel search nurse` reports 0 matches and exits with 0. `--fields title` finds them.
 
-**Suspected cause.** `SearchCommand.isText` accepts only the type `text`.
+**Cause.** `SearchCommand.isText` accepts only the type `text`.
 
-**Test.** `ClientCallsIT.theSearchCommandLooksInFieldsForTypeAhead` is expected to fail.
+**Fix.** It takes that type for text, and so does the check of a word that is to be pinned.
+
+**Test.** `ClientCallsIT.theSearchCommandLooksInFieldsForTypeAhead`.

@@ -38,7 +38,8 @@ final class PinSpelling {
 
   private void add(String index, String path, JsonNode mapping) {
     if (mapping.path("index").asBoolean(true)) {
-      fields.add(new Field(index, path, mapping.path("type").asText()));
+      String type = mapping.path("type").asText();
+      fields.add(new Field(index, path, type.equals("search_as_you_type") ? "text" : type));
     }
   }
 

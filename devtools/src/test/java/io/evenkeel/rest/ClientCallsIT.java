@@ -3,7 +3,6 @@ package io.evenkeel.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
@@ -14,7 +13,6 @@ class ClientCallsIT {
   private final TestCluster cluster = TestCluster.shared();
 
   @Test
-  @KnownBug(value = "java-client-cannot-read-node-stats", failsAt = "the client's reading")
   void theJavaClientReadsTheStatisticsOfNodes() throws IOException {
     assertThat(cluster.send("GET", "/_nodes/stats", "").orThrow().json().path("nodes"))
         .isNotEmpty();
@@ -24,12 +22,14 @@ class ClientCallsIT {
       assertThatCode(() -> client.api().nodes().stats())
           .as("the client's reading")
           .doesNotThrowAnyException();
+      assertThat(client.api().nodes().info().nodes()).isNotEmpty();
+      cluster.send("PUT", "/jobs", "").orThrow();
+      assertThat(client.api().indices().stats().indices()).containsKey("jobs");
     }
   }
 
   /** The high-level client repeats the URL's parameters in a body. */
   @Test
-  @KnownBug(value = "high-level-client-opens-no-pit", failsAt = "the request with a body")
   void aPointInTimeIsOpenedAsTheHighLevelClientAsks() {
     cluster.send("PUT", "/jobs", "").orThrow();
     String path = "/jobs/_search/point_in_time?keep_alive=1m&allow_partial_pit_creation=true";
@@ -45,7 +45,6 @@ class ClientCallsIT {
   }
 
   @Test
-  @KnownBug(value = "search-command-skips-type-ahead", failsAt = "the hits in every text field")
   void theSearchCommandLooksInFieldsForTypeAhead() {
     String mapping =
         """

@@ -1,5 +1,7 @@
 package io.evenkeel.rest.cluster;
 
+import io.evenkeel.runtime.Release;
+import io.evenkeel.rest.Limits;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
@@ -55,9 +57,14 @@ public record NodeStats(
   private ObjectNode nodes() {
     List<ServerInfo> servers = Coordination.members(searcher.coordination().map());
     ObjectNode nodes = Json.object();
-    router(nodes).putObject("http").put("publish_address", self.http.toString());
+    router(nodes)
+        .putObject("http")
+        .put("publish_address", self.http.toString())
+        .put("max_content_length_in_bytes", Limits.BULK_BYTES)
+        .putArray("bound_address")
+        .add(self.http.toString());
     servers.stream().filter(ServerInfo::live).forEach(server -> server(nodes, server));
-    nodes.forEach(node -> ((ObjectNode) node).put("version", RootEndpoint.API_VERSION));
+    nodes.forEach(node -> ((ObjectNode) node).put("version", RootEndpoint.API_VERSION).put("build_type", RootEndpoint.BUILD_TYPE).put("build_hash", Release.NAME));
     return answer(nodes, servers.size() + 1);
   }
 
@@ -69,9 +76,18 @@ public record NodeStats(
     Runtime runtime = Runtime.getRuntime();
     ObjectNode router = router(nodes);
     putHeap(router, runtime.totalMemory() - runtime.freeMemory(), runtime.maxMemory());
-    router.withObject("/indices/search").put("query_total", self.searches.total());
-    router
-        .withObject("/indices/indexing")
+    ObjectNode search = router.withObject("/indices/search");
+    for (String phase : List.of("query", "fetch", "scroll", "suggest")) {
+      putUncounted(search, phase);
+    }
+    search.put("query_total", self.searches.total());
+    ObjectNode indexing = router.withObject("/indices/indexing");
+    putUncounted(indexing, "index");
+    putUncounted(indexing, "delete");
+    indexing
+        .put("noop_update_total", 0)
+        .put("is_throttled", false)
+        .put("throttle_time_in_millis", 0)
         .put("index_total", self.writes.total())
         .put("index_failed", self.writes.failures());
     for (ServerInfo server : servers) {
@@ -94,6 +110,11 @@ public record NodeStats(
     long nowMillis = searcher.clock().millis();
     nodes.forEach(node -> ((ObjectNode) node).put("timestamp", nowMillis).remove(unwanted));
     return answer(nodes, servers.size() + 1);
+  }
+
+  /** The Java client cannot read an object that lacks any of its figures. */
+  private static void putUncounted(ObjectNode figures, String kind) {
+    figures.put(kind + "_total", 0).put(kind + "_time_in_millis", 0).put(kind + "_current", 0);
   }
 
   private static boolean isWanted(String metric, Params params) {

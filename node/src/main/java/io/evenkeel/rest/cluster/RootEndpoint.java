@@ -16,6 +16,8 @@ public final class RootEndpoint {
 
   static final String API_VERSION = "3.0.0";
 
+  static final String BUILD_TYPE = "evenkeel";
+
   private RootEndpoint() {}
 
   public static List<Route> routes(ClusterConfig cluster, String routerName) {
@@ -27,7 +29,7 @@ public final class RootEndpoint {
     root.putObject("version")
         .put("distribution", "opensearch")
         .put("number", API_VERSION)
-        .put("build_type", "evenkeel")
+        .put("build_type", BUILD_TYPE)
         .put("build_hash", Release.NAME)
         .put("build_date", "unknown")
         .put("build_snapshot", false)

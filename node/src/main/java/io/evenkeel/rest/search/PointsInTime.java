@@ -56,7 +56,8 @@ public record PointsInTime(Searcher searcher) {
         Route.blocking("create_pit", Role.READ, this::create)
             .on("POST", "/{index}" + PATH)
             .params(KEEP_ALIVE, "allow_partial_pit_creation", "preference", "routing")
-            .params(IndexExpression.PARAMETERS),
+            .params(IndexExpression.PARAMETERS)
+            .body(64 << 10), // The high-level client repeats the parameters there.
         Route.blocking("delete_pit", Role.READ, this::delete).on("DELETE", PATH).body(64 << 10),
         Route.blocking("delete_all_pits", Role.READ, this::deleteAll).on("DELETE", PATH + "/_all"));
   }
