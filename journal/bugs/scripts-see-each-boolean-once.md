@@ -1,14 +1,16 @@
 # A search's script sees each of a listing's booleans once
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester who compared scripts with OpenSearch's.
 
-**How it shows.** For `[true, true, false]`, `doc['flags'].size()` is 2, where OpenSearch gives 3.
+**How it showed.** For `[true, true, false]`, `doc['flags'].size()` is 2, where OpenSearch gives 3.
 
 **Cause.** The index keeps a boolean as a keyword, and a listing's keywords are distinct. OpenSearch keeps it as a number, with its repeats.
 
-A fix needs the repeats in the index. That changes the format of bases, so every server would index its listings again at the upgrade. A field of integers keeps its repeats.
+**Fix.** From version 3 of [the analysis](../analysis-versions.md), a listing that repeats a boolean keeps the repeats in a hidden field of numbers, which scripts add to its terms. Other listings are indexed as before, and the format of bases is unchanged.
 
-**Test.** `SearchScriptTest.aRepeatedBooleanCountsEachTime` is expected to fail.
+**Test.** `SearchScriptTest.aRepeatedBooleanCountsEachTime`.
+
+**Cost.** An index from before feature level 18 needs a redefinition.

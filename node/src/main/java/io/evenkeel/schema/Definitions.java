@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the text of a new definition, or of one that follows a schema's in the same edition. */
 public final class Definitions {
-  /** Wraps a listing's new fields when only the edition that is being built lacks any. */
+  /** Among a listing's new fields, the key of those for the edition that is being built. */
   static final String FOR_NEXT = "next";
 
   private final Schema schema;
@@ -126,10 +126,13 @@ public final class Definitions {
   }
 
   ObjectNode mergedDynamic(JsonNode found, int mappingVersion) {
-    ObjectNode grown = found.has(FOR_NEXT) ? schema.definition() : merged(found, mappingVersion);
+    ObjectNode own = StrictJson.newObject();
+    found.forEachEntry(own::set);
+    own.remove(FOR_NEXT);
+    ObjectNode grown = own.isEmpty() ? schema.definition() : merged(own, mappingVersion);
     addToNext(
         grown,
-        found.has(FOR_NEXT) ? found.get(FOR_NEXT) : found,
+        found.path(FOR_NEXT),
         path -> grown.withObject("/next/added").put(path, mappingVersion));
     return grown;
   }
@@ -141,7 +144,7 @@ public final class Definitions {
       MappingOverlay.followDynamic(
           grown.withObject("/next/mappings"),
           next.root(),
-          next.detectsDates() ? found : DynamicFields.withoutDates(found),
+          found,
           added);
     }
   }

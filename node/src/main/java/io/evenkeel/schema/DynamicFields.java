@@ -101,22 +101,6 @@ final class DynamicFields implements ListingReader.UnknownFields {
         .put("ignore_above", 256);
   }
 
-  /** Inferred mappings, as they would have been if no text had been taken for a date. */
-  static JsonNode withoutDates(JsonNode inferred) {
-    ObjectNode copy = StrictJson.newObject();
-    if (MappingMerge.typeOf(inferred).equals("date")) {
-      describeText(copy);
-    } else if (inferred.has("properties")) {
-      ObjectNode fields = copy.putObject("properties");
-      inferred
-          .get("properties")
-          .forEachEntry((name, field) -> fields.set(name, withoutDates(field)));
-    } else {
-      return inferred;
-    }
-    return copy;
-  }
-
   /** A bare number, such as a year, is never taken for a date. */
   private boolean isDate(String text, DateFormat format) {
     return detectDates && format.accepts(text) && !text.matches("[+-]?\\d+");

@@ -25,8 +25,12 @@ public sealed interface FieldType {
     return this instanceof Geo
         || this instanceof Feature
         || this instanceof Vector
-        || this instanceof Completion
-        || this instanceof Range;
+        || this instanceof Completion;
+  }
+
+  /** Whether one of its values may be an object or an array, and so is no doc value. */
+  default boolean isCompound() {
+    return needsItsOwnQuery() || this instanceof Range;
   }
 
   /**
@@ -66,8 +70,8 @@ public sealed interface FieldType {
     }
   }
 
-  /** True or false. */
-  record Bool() implements Exact {
+  /** True or false. With {@code repeats}, scripts see a listing's value as often as it has it. */
+  record Bool(boolean repeats) implements Exact {
     @Override
     public String name() {
       return "boolean";

@@ -1,5 +1,7 @@
 package io.evenkeel.schema;
 
+import static java.util.Objects.requireNonNull;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,20 +21,39 @@ final class ListingCheck {
     this.source = source;
   }
 
+  /** It is checked under all its new fields, so that a bad listing never changes the mapping. */
   Checked run() {
-    Checked checked = schema.sources().within(Budget.For.LISTING, this::underKnownFields);
-    checked = checked.newFields() == null ? underNextEdition(checked) : checked;
-    JsonNode newFields = checked.newFields();
-    if (newFields == null) {
+    Checked checked = underBothEditions();
+    if (checked.newFields() == null) {
       return checked;
     }
+    ObjectNode found = StrictJson.newObject();
+    ObjectNode forNext = StrictJson.newObject();
+    // What is in an object that a template has mapped is seen only in the round after.
+    for (int round = 0; checked.newFields() != null; round++) {
+      if (round > 2 * MappingMerge.MAX_DEPTH) {
+        throw new IllegalStateException("a listing's new fields do not come to an end");
+      }
+      JsonNode more = checked.newFields();
+      if (more.has(Definitions.FOR_NEXT)) {
+        MappingMerge.within(requireNonNull(schema.next()).analyzers())
+            .merge(forNext, more.get(Definitions.FOR_NEXT));
+        found.set(Definitions.FOR_NEXT, forNext);
+      } else {
+        MappingMerge.within(schema.analyzers()).merge(found, more);
+      }
+      byte[] text =
+          schema.changed().mergedDynamic(found, 0).without("aliases").toString().getBytes(UTF_8);
+      var grown = new Schema(StrictJson.object(text, MappingParser.ERROR));
+      checked = new ListingCheck(grown, source).underBothEditions();
+    }
+    return new Checked(checked.words(), checked.analysis(), found);
+  }
 
-    // Checked under its new fields too, so that a bad listing never changes the mapping.
-    byte[] text =
-        schema.changed().mergedDynamic(newFields, 0).without("aliases").toString().getBytes(UTF_8);
-    var grown = new Schema(StrictJson.object(text, MappingParser.ERROR));
-    checked = passed(grown.sources().analyseStrictly(source, Integer.MAX_VALUE), newFields);
-    return new ListingCheck(grown, source).underNextEdition(checked);
+  /** Its new fields are those of the first edition that has any, by that one's own rules. */
+  private Checked underBothEditions() {
+    Checked checked = schema.sources().within(Budget.For.LISTING, this::underKnownFields);
+    return checked.newFields() == null ? underNextEdition(checked) : checked;
   }
 
   /** If it finds new fields, it gives nothing else. */
@@ -42,7 +63,7 @@ final class ListingCheck {
     new ListingReader(schema, Integer.MAX_VALUE, true, values, unknown)
         .read(schema.root(), Sources.parseSource(source));
     return unknown.inferred() == null
-        ? passed(values.finish(), null)
+        ? passed(values.finish())
         : new Checked(new long[0], new byte[0], unknown.inferred());
   }
 
@@ -59,9 +80,7 @@ final class ListingCheck {
               ? checked.words()
               : Sources.both(checked.words(), trial.analysed().words(next.wordSpace()).hashes()),
           checked.analysis(),
-          checked.newFields() == null && unmapped != null
-              ? StrictJson.newObject().set(Definitions.FOR_NEXT, unmapped)
-              : checked.newFields());
+          unmapped == null ? null : StrictJson.newObject().set(Definitions.FOR_NEXT, unmapped));
     } catch (ApiException e) {
       throw new ApiException(
           e.status(),
@@ -70,10 +89,10 @@ final class ListingCheck {
     }
   }
 
-  private Checked passed(AnalysedListing analysed, @Nullable JsonNode newFields) {
+  private Checked passed(AnalysedListing analysed) {
     return new Checked(
         analysed.words(schema.wordSpace()).hashes(),
         schema.pack(analysed, source.length),
-        newFields);
+        null);
   }
 }

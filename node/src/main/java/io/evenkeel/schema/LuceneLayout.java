@@ -27,6 +27,9 @@ public final class LuceneLayout {
   /** A field that no listing has. */
   public static final String ABSENT = "_ek_absent";
 
+  /** Before a boolean field's name, that of the values that a listing has again, as 0 and 1. */
+  public static final String REPEATS = "_ek_repeats.";
+
   /** Positions left empty by default between two values of a text, so that no phrase spans them. */
   public static final int GAP_BETWEEN_VALUES = 100;
 

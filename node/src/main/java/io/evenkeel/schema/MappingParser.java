@@ -1,5 +1,6 @@
 package io.evenkeel.schema;
 
+import io.evenkeel.schema.analysis.AnalysisVersion;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.analysis.Analyzers;
@@ -108,7 +109,7 @@ final class MappingParser {
     FieldType type = type(typeName, options);
     boolean hasDocValues =
         type instanceof FieldType.Geo
-            || !(type instanceof FieldType.Text || type.needsItsOwnQuery());
+            || !(type instanceof FieldType.Text || type.isCompound());
     // Without an index, OpenSearch searches doc values.
     boolean sortable = hasDocValues && options.flag("doc_values", true);
     boolean searchable = options.flag("index", true) || sortable;
@@ -223,11 +224,14 @@ final class MappingParser {
             normalizer == null ? null : analyzers.normalizer(normalizer),
             options.integer("ignore_above", Integer.MAX_VALUE, 0, Integer.MAX_VALUE));
       }
-      case AS_YOU_TYPE -> text(options);
+      case AS_YOU_TYPE -> {
+        options.allowOnly("doc_values", "false");
+        yield text(options);
+      }
       case "ip" -> new FieldType.Ip();
       case "integer_range", "long_range", "float_range", "double_range", "date_range" ->
           range(name, options);
-      case "boolean" -> new FieldType.Bool();
+      case "boolean" -> new FieldType.Bool(analyzers.version().isAtLeast(AnalysisVersion.SHINGLES));
       case "byte", "short", "integer", "long", "float", "double" ->
           new FieldType.Numeric(
               options.choice("type", NumberKind.LONG), options.flag("coerce", true));

@@ -41,11 +41,6 @@ public final class Sources {
     return new Checked(values.finish().words(schema.wordSpace()).hashes(), new byte[0], null);
   }
 
-  /** As {@link Schema#analyse}, but it throws a 400 that names any value which does not fit. */
-  public AnalysedListing analyseStrictly(byte[] source, int mappingVersion) {
-    return read(source, mappingVersion, true, ValueCollector::new).finish();
-  }
-
   /** As {@link Schema#analyse}, but only of the fields whose paths pass a test. */
   public AnalysedListing analyse(byte[] source, int mappingVersion, Predicate<String> paths) {
     return read(source, mappingVersion, false, () -> new ValueCollector(paths)).finish();

@@ -91,7 +91,10 @@ final class ValueCollector implements ValueSink {
   public void term(String field, FieldType.Exact type, String term) {
     var kind =
         type instanceof FieldType.Keyword ? FieldTokens.Kind.KEYWORD : FieldTokens.Kind.OTHER_EXACT;
-    add(collector(field, kind, term), new BytesRef(term), 1);
+    boolean isNew = add(collector(field, kind, term), new BytesRef(term), 1);
+    if (!isNew && type instanceof FieldType.Bool(boolean repeats) && repeats) {
+      number(LuceneLayout.REPEATS + field, Boolean.parseBoolean(term) ? 1 : 0);
+    }
   }
 
   @Override
@@ -109,9 +112,10 @@ final class ValueCollector implements ValueSink {
     }
   }
 
-  private void add(TokenCollector into, BytesRef term, int increment) {
+  private boolean add(TokenCollector into, BytesRef term, int increment) {
     boolean isNew = into.add(term, increment);
     budget.make(TOKEN_BYTES + (isNew ? TERM_BYTES + term.length : 0));
+    return isNew;
   }
 
   private TokenCollector collector(String field, FieldTokens.Kind kind, String firstValue) {

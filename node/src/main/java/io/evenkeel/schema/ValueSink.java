@@ -37,7 +37,7 @@ interface ValueSink {
 
   /** Reads one value of a field, or throws {@link IllegalArgumentException}. */
   default void read(Mapped.Leaf field, JsonNode value) {
-    if (value.isContainerNode() && !field.type().needsItsOwnQuery()) {
+    if (value.isContainerNode() && !field.type().isCompound()) {
       throw new IllegalArgumentException("expected a single value, but found an object");
     }
     String path = field.path();

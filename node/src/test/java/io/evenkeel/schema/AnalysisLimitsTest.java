@@ -97,7 +97,7 @@ class AnalysisLimitsTest {
   void listingThatNeedsTooMuchStackIsRefused() {
     byte[] source = listing("<" + "x".repeat(1_000_000) + ">");
     assertRefused(() -> analysing(TAGS).check(source), "16 MiB of stack");
-    assertRefused(() -> analysing(TAGS).sources().analyseStrictly(source, 0), "16 MiB of stack");
+    assertRefused(() -> new TrialReading(analysing(TAGS), source, 0, true), "16 MiB of stack");
     assertRefused(() -> analysing(TAGS).sources().checkLeniently(source, 17), "16 MiB of stack");
   }
 

@@ -1,5 +1,7 @@
 package io.evenkeel.index.match;
 
+import static java.util.Objects.requireNonNull;
+import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
@@ -39,7 +41,7 @@ public final class SegmentScript implements DocValues {
     for (int i = 0; i < numbers.length; i++) {
       numbers[i] = segment.numbers(fields.get(i).name());
       TermField terms = segment.terms(fields.get(i).name());
-      keywords[i] = terms == null || terms.isText() ? null : new Keywords(terms);
+      keywords[i] = terms == null || terms.isText() ? null : new Keywords(terms, fields.get(i).kind() == Script.Kind.BOOLEAN ? segment.numbers(LuceneLayout.REPEATS + fields.get(i).name()) : null);
     }
     run = script.on(this);
   }
@@ -112,6 +114,7 @@ public final class SegmentScript implements DocValues {
     private static final int SPELLED = 256;
 
     private final TermField field;
+    private final @Nullable NumberField repeats;
     private final TokenBuffer buffer = new TokenBuffer();
     private final BytesRefBuilder bytes = new BytesRefBuilder();
 
@@ -123,8 +126,9 @@ public final class SegmentScript implements DocValues {
     private String @Nullable [] several;
     private int readSlot = -1;
 
-    Keywords(TermField field) {
+    Keywords(TermField field, @Nullable NumberField repeats) {
       this.field = field;
+      this.repeats = repeats;
     }
 
     int count(int of) {
@@ -133,7 +137,7 @@ public final class SegmentScript implements DocValues {
         tokens = of < field.slots() ? field.tokens(of, buffer) : new IntsRef();
         several = null;
       }
-      return tokens.length;
+      return tokens.length + (repeats == null ? 0 : repeats.end(of) - repeats.start(of));
     }
 
     /** Of the slot that was last counted. */
@@ -141,11 +145,16 @@ public final class SegmentScript implements DocValues {
       if (tokens.length == 1) {
         return spelled(0);
       } else if (several == null) {
-        several = new String[tokens.length];
-        Arrays.setAll(several, this::spelled);
+        several = new String[count(readSlot)];
+        Arrays.setAll(several, at -> at < tokens.length ? spelled(at) : repeat(at - tokens.length));
         Arrays.sort(several, SortValue::compareText);
       }
       return several[index];
+    }
+
+    private String repeat(int index) {
+      NumberField values = requireNonNull(repeats);
+      return Boolean.toString(values.value(values.start(readSlot) + index) != 0);
     }
 
     private String spelled(int index) {

@@ -1,5 +1,6 @@
 package io.evenkeel.query.parse;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.query.plan.Node;
@@ -136,8 +137,11 @@ final class Match {
 
   /** The query on one field, or null if the text has no terms there. */
   @Nullable Node in(Mapped.Leaf field, float boost) {
-    if (analyzerOf(field) != null) {
-      return analyzed(field, new TextLeaves(context, field.path(), fuzziness, boost));
+    Analyzer own = analyzerOf(field);
+    if (own != null) {
+      return kind == Kind.WORDS || kind == Kind.PHRASE || (kind == Kind.WORDS_SO_FAR && !endsInAWord(own))
+          ? analyzed(field, new TextLeaves(context, field.path(), fuzziness, boost))
+          : unfinished(field, own, boost, leaves -> analyzed(field, leaves));
     }
     context.countClause();
     try {
@@ -155,6 +159,19 @@ final class Match {
       }
       throw e;
     }
+  }
+
+  /** A last word that its stemmer has respelled is a prefix as it was typed, or a whole word. */
+  private @Nullable Node unfinished(
+      Mapped.Leaf field, Analyzer own, float boost, Function<TextLeaves, @Nullable Node> begun) {
+    var plain = new TextLeaves(context, field.path(), fuzziness, boost);
+    Respelling last = Respelling.ofLastWord(own, text);
+    if (last == null) {
+      return begun.apply(plain);
+    }
+    Node asTyped = begun.apply(new TextLeaves(context, field.path(), fuzziness, boost, last::undone));
+    Node whole = built(field, plain, isPhrase() ? Kind.PHRASE : Kind.WORDS);
+    return asTyped == null || whole == null ? null : Nodes.disMax(List.of(asTyped, whole), 0);
   }
 
   /** Whether the text, as one value, may be unfinished. A number or an id typed so far is not. */
@@ -196,8 +213,7 @@ final class Match {
         });
     return positions.isEmpty()
         ? null
-        : new TextLeaves(context, field.path(), fuzziness, boost)
-            .endingInPrefixes(positions, operator, minimumShould);
+        : unfinished(field, own, boost, leaves -> leaves.endingInPrefixes(positions, operator, minimumShould));
   }
 
   /** Analyses the text as for a field, and lets {@code leaves} turn its terms into nodes. */
@@ -221,6 +237,10 @@ final class Match {
 
   /** As {@link #analyzed}, for any kind and any graph of terms. */
   @Nullable Node built(Mapped.Leaf field, TextLeaves leaves) {
+    return built(field, leaves, kind);
+  }
+
+  private @Nullable Node built(Mapped.Leaf field, TextLeaves leaves, Kind as) {
     var builder =
         new QueryBuilder(requireNonNull(analyzerOf(field))) {
           private boolean severalWordSynonyms;
@@ -267,7 +287,7 @@ final class Match {
               throws IOException {
             return phraseSlop > 0
                 ? super.analyzeGraphPhrase(graph, name, phraseSlop)
-                : new Carrier(leaves.anyPhrase(graph, kind == Kind.PHRASE_PREFIX));
+                : new Carrier(leaves.anyPhrase(graph, as == Kind.PHRASE_PREFIX));
           }
         };
     builder.setAutoGenerateMultiTermSynonymsPhraseQuery(synonymPhrases);
@@ -276,8 +296,8 @@ final class Match {
             ? builder.createPhraseQuery(field.path(), text, slop)
             : builder.createBooleanQuery(field.path(), text, operator.occur());
     Kind own =
-        kind != Kind.WORDS_SO_FAR
-            ? kind
+        as != Kind.WORDS_SO_FAR
+            ? as
             : builder.severalWordSynonyms || endsInAWord(builder.getAnalyzer())
                 ? Kind.WORDS_PREFIX
                 : Kind.WORDS;

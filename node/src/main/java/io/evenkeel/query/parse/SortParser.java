@@ -188,7 +188,7 @@ public final class SortParser {
               "query_shard_exception",
               "No mapping found for [" + path + "] in order to sort on");
       case "keyword" -> new FieldType.Keyword(null, 0);
-      case "boolean" -> new FieldType.Bool();
+      case "boolean" -> new FieldType.Bool(false);
       case "scaled_float" -> new FieldType.Numeric(NumberKind.DOUBLE, true);
       case "half_float" -> new FieldType.Numeric(NumberKind.FLOAT, true);
       case "date" -> new FieldType.Date(DateFormat.DEFAULT);

@@ -1,5 +1,6 @@
 package io.evenkeel.query.parse;
 
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.query.plan.Node;
@@ -30,7 +31,15 @@ class TextLeaves {
   private final Fuzziness fuzziness;
   private final float boost;
 
+  /** Turns a term at the last position into the prefix that it stands for. */
+  private final UnaryOperator<String> asPrefix;
+
   TextLeaves(ParseContext context, String field, Fuzziness fuzziness, float boost) {
+    this(context, field, fuzziness, boost, UnaryOperator.identity());
+  }
+
+  TextLeaves(ParseContext context, String field, Fuzziness fuzziness, float boost, UnaryOperator<String> asPrefix) {
+    this.asPrefix = asPrefix;
     this.context = context;
     this.field = field;
     this.fuzziness = fuzziness;
@@ -76,7 +85,7 @@ class TextLeaves {
   }
 
   private Node startingWith(String text) {
-    return Nodes.constant(context.startingWith(field, text), boost);
+    return Nodes.constant(context.startingWith(field, asPrefix.apply(text)), boost);
   }
 
   private static Node joined(
@@ -155,10 +164,11 @@ class TextLeaves {
   private Node alternatives(List<String> texts, Match.Kind kind) {
     texts.forEach(_ -> context.countClause());
     if (kind == Match.Kind.PHRASE_PREFIX) {
-      texts.forEach(ValueQueries::limitedPattern);
-      List<String> limited = limitedCompletions(texts);
+      List<String> prefixes = texts.stream().map(asPrefix).toList();
+      prefixes.forEach(ValueQueries::limitedPattern);
+      List<String> limited = limitedCompletions(prefixes);
       return limited == null
-          ? context.weights().completions(field, texts, boost)
+          ? context.weights().completions(field, prefixes, boost)
           : Nodes.anyOf(limited.stream().map(text -> position(List.of(text))).toList());
     }
     // As in OpenSearch, a last word that has synonyms counts as finished.
@@ -174,11 +184,15 @@ class TextLeaves {
         : context.weights().synonyms(field, texts, boost);
   }
 
-  Node phrase(List<Word> words, int slop, boolean prefix) {
+  Node phrase(List<Word> given, int slop, boolean prefix) {
     if (!prefix) {
-      return context.weights().phrase(field, words, slop, boost);
+      return context.weights().phrase(field, given, slop, boost);
     }
-    int last = words.getLast().position();
+    int last = given.getLast().position();
+    List<Word> words =
+        given.stream()
+            .map(word -> word.position() < last ? word : new Word(asPrefix.apply(word.text()), last))
+            .toList();
     List<String> limited =
         limitedCompletions(
             words.stream().filter(word -> word.position() == last).map(Word::text).toList());

@@ -122,12 +122,16 @@ final class PhraseSuggester {
 
   void suggest(String text, ArrayNode entries) {
     ArrayNode options = Suggestions.entry(entries, text, 0, text.length());
+    List<TermSuggester.Word> tokens = TermSuggester.words(analyzer, text);
     List<String> typed =
-        TermSuggester.words(analyzer, text).stream()
+        tokens.stream()
             .filter(TermSuggester.Word::isPlain)
             .map(TermSuggester.Word::text)
             .toList();
-    if (typed.isEmpty() || typed.size() >= mostWords) {
+    if (typed.isEmpty() && !tokens.isEmpty()) {
+      throw ApiException.badRequest(
+          "[phrase] needs single words, but its [analyzer] gives only shingles");
+    } else if (typed.isEmpty() || typed.size() >= mostWords) {
       return;
     }
     int errors =

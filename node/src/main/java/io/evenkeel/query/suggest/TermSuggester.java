@@ -1,5 +1,7 @@
 package io.evenkeel.query.suggest;
 
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
+import org.apache.lucene.analysis.shingle.ShingleFilter;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.evenkeel.query.parse.NearWords;
 import io.evenkeel.query.parse.NearWords.Term;
@@ -100,6 +102,7 @@ final class TermSuggester {
       var term = tokens.addAttribute(CharTermAttribute.class);
       var offsets = tokens.addAttribute(OffsetAttribute.class);
       var step = tokens.addAttribute(PositionIncrementAttribute.class);
+      var type = tokens.addAttribute(TypeAttribute.class);
       tokens.reset();
       while (tokens.incrementToken()) {
         words.add(
@@ -107,7 +110,7 @@ final class TermSuggester {
                 term.toString(),
                 offsets.startOffset(),
                 offsets.endOffset(),
-                step.getPositionIncrement() > 0));
+                step.getPositionIncrement() > 0 && !type.type().equals(ShingleFilter.DEFAULT_TOKEN_TYPE)));
       }
       tokens.end();
     } catch (IOException e) {

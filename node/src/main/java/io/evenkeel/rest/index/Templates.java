@@ -1,5 +1,6 @@
 package io.evenkeel.rest.index;
 
+import io.evenkeel.schema.json.StrictJson;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -27,6 +28,7 @@ public final class Templates {
   private static final List<String> PARTS = List.of("settings", "mappings", "aliases");
   private static final String PATTERNS = "index_patterns";
   private static final String COMPONENTS = "composed_of";
+  private static final String RULES = "dynamic_templates";
   private static final int MOST_NAMES = 100;
 
   private final NamedBodies composable;
@@ -57,7 +59,7 @@ public final class Templates {
                 ? fitting(legacy, index, "order")
                 : layersOf(best.getLast(), components.known()));
     layers.add(request);
-    return layers.size() == 1 ? request : request.deepCopy().setAll(merged(index, layers));
+    return layers.size() == 1 ? request : request.deepCopy().setAll(merged(index, layers, !best.isEmpty()));
   }
 
   /** The patterns of the new indexes that could get an alias of one of those names or patterns. */
@@ -111,8 +113,11 @@ public final class Templates {
     return layers;
   }
 
-  /** Later layers win: setting by setting, and field by field. */
-  private static ObjectNode merged(String index, List<JsonNode> layers) {
+  /**
+   * Later layers win: setting by setting, and field by field. Only the layers of a composable
+   * template keep each other's dynamic templates, as in OpenSearch.
+   */
+  private static ObjectNode merged(String index, List<JsonNode> layers, boolean composed) {
     ObjectNode all = Json.object();
     for (JsonNode layer : layers) {
       var parts =
@@ -124,7 +129,11 @@ public final class Templates {
       if (parts.has("mappings")) {
         ObjectNode mappings = all.withObjectProperty("mappings");
         JsonNode earlier = mappings.path("_meta");
+        JsonNode earlierRules = mappings.get(RULES);
         MappingOverlay.replace(mappings, layer.get("mappings"));
+        if (composed && earlierRules != null && layer.get("mappings").has(RULES)) {
+          mappings.set(RULES, rulesOfBoth(earlierRules, mappings.get(RULES)));
+        }
         if (mappings.has("_meta")) {
           mappings.set("_meta", overlaid(earlier, mappings.get("_meta")));
         }
@@ -136,6 +145,22 @@ public final class Templates {
                   all.withObjectProperty("aliases").set(alias.replace("{index}", index), options));
     }
     return all;
+  }
+
+  /** A later rule takes the place of an earlier one of its name. */
+  private static ArrayNode rulesOfBoth(JsonNode earlier, JsonNode later) {
+    List<JsonNode> added = new ArrayList<>(StrictJson.oneOrMany(later));
+    ArrayNode both = Json.MAPPER.createArrayNode();
+    for (JsonNode rule : StrictJson.oneOrMany(earlier)) {
+      JsonNode namesake =
+          added.stream()
+              .filter(each -> rule.propertyStream().anyMatch(named -> each.has(named.getKey())))
+              .findFirst()
+              .orElse(null);
+      added.remove(namesake);
+      both.add(namesake == null ? rule : namesake);
+    }
+    return both.addAll(added);
   }
 
   private static JsonNode overlaid(JsonNode lower, JsonNode upper) {
@@ -181,7 +206,7 @@ public final class Templates {
 
   /** Throws a 400 unless an index could be made of the layers alone. */
   private static void checkWhole(List<JsonNode> layers) {
-    var _ = Definition.of(merged("index", layers), false);
+    var _ = Definition.of(merged("index", layers, true), false);
   }
 
   private static ObjectNode listed(String noun, Map<String, ObjectNode> found) {

@@ -8,9 +8,12 @@ package io.evenkeel.schema.analysis;
 public enum AnalysisVersion {
   /** {@code jobs} misses some plurals. A definition that names no version has this one. */
   FIRST(1, 0, JobsAnalyzer.WITH_KSTEM),
-  PLURALS(2, 17, JobsAnalyzer.WITH_PLURALS);
+  PLURALS(2, 17, JobsAnalyzer.WITH_PLURALS),
 
-  public static final AnalysisVersion NEWEST = PLURALS;
+  /** No shingle of {@code search_as_you_type} starts at a gap, and booleans keep their repeats. */
+  SHINGLES(3, 18, JobsAnalyzer.WITH_PLURALS);
+
+  public static final AnalysisVersion NEWEST = SHINGLES;
 
   private final int number;
   private final int featureLevel;
@@ -43,6 +46,10 @@ public enum AnalysisVersion {
       newest = version.featureLevel <= featureLevel ? version : newest;
     }
     return newest;
+  }
+
+  public boolean isAtLeast(AnalysisVersion other) {
+    return number >= other.number;
   }
 
   public int number() {

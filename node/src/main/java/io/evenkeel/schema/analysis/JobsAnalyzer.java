@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobsAnalyzer {
   static final JobsAnalyzer WITH_KSTEM = new JobsAnalyzer(KStemFilter::new);
   static final JobsAnalyzer WITH_PLURALS = new JobsAnalyzer(Plurals::stem);
+  private static final Analyzer UNSTEMMED = create(false, UnaryOperator.identity());
   private static final List<JobsAnalyzer> ALL = List.of(WITH_KSTEM, WITH_PLURALS);
 
   /** The pluses of a name such as C++, where a word starts. */
@@ -35,6 +36,16 @@ public final class JobsAnalyzer {
   /** Whether this is the analyzer as it reads queries. */
   public static boolean readsQueries(@Nullable Analyzer analyzer) {
     return ALL.stream().anyMatch(jobs -> jobs.ofQueries.equals(analyzer));
+  }
+
+  /** For this analyzer of queries, or shingles of it, one that gives its words unstemmed. */
+  public static @Nullable Analyzer unstemmed(Analyzer analyzer) {
+    return readsQueries(wordsOf(analyzer)) ? UNSTEMMED : null;
+  }
+
+  /** The analyzer of whose words that one makes shingles, or else itself. */
+  public static Analyzer wordsOf(Analyzer analyzer) {
+    return analyzer instanceof Shingles shingles ? shingles.words : analyzer;
   }
 
   /** Its form for queries if it is this analyzer, and otherwise itself. */

@@ -1,20 +1,50 @@
 package io.evenkeel.schema.analysis;
 
+import java.io.IOException;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.shingle.FixedShingleFilter;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.AnalyzerWrapper;
 
-/** Any analyzer, followed by a {@code shingle} filter of one size. */
+/** Any analyzer, followed by a filter that gives only runs of some number of its words. */
 final class Shingles extends AnalyzerWrapper {
   record Of(Analyzer words, int size) {}
 
-  private final Analyzer words;
-  private final Chain.Step filter;
+  /** Lucene's filter gives up on a graph with too many paths. */
+  private static final class Limited extends TokenFilter {
+    Limited(TokenStream shingles) {
+      super(shingles);
+    }
 
-  Shingles(Of kind) {
+    @Override
+    public boolean incrementToken() throws IOException {
+      try {
+        return input.incrementToken();
+      } catch (IllegalStateException e) {
+        throw new Budget.Exceeded(
+            "a text has too many terms at a position for [search_as_you_type]: " + e.getMessage());
+      }
+    }
+  }
+
+  final Analyzer words;
+  private final UnaryOperator<TokenStream> filter;
+
+  Shingles(Of kind, AnalysisVersion version) {
     super(new Chain.WeakReuse());
     words = kind.words;
+    filter =
+        version.isAtLeast(AnalysisVersion.SHINGLES)
+            ? in ->
+                MeteredTokens.multiplied(new Limited(new FixedShingleFilter(in, kind.size, " ", "")))
+            : startingAtGaps(kind);
+  }
+
+  private static UnaryOperator<TokenStream> startingAtGaps(Of kind) {
     var settings =
         StrictJson.newObject()
             .put("type", "shingle")
@@ -22,9 +52,9 @@ final class Shingles extends AnalyzerWrapper {
             .put("max_shingle_size", kind.size)
             .put("output_unigrams", false)
             .put("filler_token", "");
-    filter =
-        TokenFilters.step(
-            new Options(settings, "shingle", "illegal_argument_exception"), words, true);
+    return TokenFilters.step(
+            new Options(settings, "shingle", "illegal_argument_exception"), kind.words, true)
+        .wrap();
   }
 
   @Override
@@ -35,6 +65,6 @@ final class Shingles extends AnalyzerWrapper {
   @Override
   protected TokenStreamComponents wrapComponents(String field, TokenStreamComponents parts) {
     return new TokenStreamComponents(
-        parts.getSource(), filter.wrap().apply(parts.getTokenStream()));
+        parts.getSource(), filter.apply(parts.getTokenStream()));
   }
 }

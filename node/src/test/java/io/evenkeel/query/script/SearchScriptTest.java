@@ -14,7 +14,6 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
-import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,11 +72,12 @@ class SearchScriptTest {
   }
 
   @Test
-  @KnownBug(value = "scripts-see-each-boolean-once", failsAt = "a listing's booleans")
   void aRepeatedBooleanCountsEachTime() {
     assertThat(valueOf("doc['b'].size()", deltas("{'b':[true,true,false]}")))
         .as("a listing's booleans")
         .isEqualTo(3);
+    assertThat(valueOf("doc['b'][1] || !doc['b'][2] ? 0 : 1", deltas("{'b':[true,false,false]}")))
+        .isOne();
   }
 
   /** Each result is that of OpenSearch 3.5. */

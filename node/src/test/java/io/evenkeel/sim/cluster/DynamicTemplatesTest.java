@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.index.Edition;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -20,7 +19,6 @@ class DynamicTemplatesTest {
       "{'dynamic_templates': [{'rates': {'match': '*_rate', 'mapping': {'type': 'double'}}}]}";
 
   @Test
-  @KnownBug(value = "components-lose-dynamic-templates", failsAt = "the first component's rule")
   void anIndexHasTheRulesOfAllItsComponents() {
     play(
         run -> {
@@ -41,9 +39,6 @@ class DynamicTemplatesTest {
   }
 
   @Test
-  @KnownBug(
-      value = "redefinition-maps-by-the-old-templates",
-      failsAt = "the field that came meanwhile")
   void aFieldThatComesDuringARedefinitionIsMappedByTheNewRules() {
     play(
         run -> {
@@ -70,7 +65,6 @@ class DynamicTemplatesTest {
   }
 
   @Test
-  @KnownBug(value = "refused-listing-changes-the-mapping", failsAt = "the fields after a refusal")
   void aListingWithABadValueInATemplatesObjectMapsNothing() {
     play(
         run -> {

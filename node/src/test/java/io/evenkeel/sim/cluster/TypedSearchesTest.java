@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a search box sends finds what it finds in OpenSearch. */
 class TypedSearchesTest {
   @Test
-  @KnownBug(value = "as-you-type-mapping-is-refused", failsAt = "the mapping as it is shown")
   void aFieldForTypeAheadMayStateThatItHasNoDocValues() {
     play(
         run -> {
@@ -27,7 +25,6 @@ class TypedSearchesTest {
   }
 
   @Test
-  @KnownBug(value = "as-you-type-ranks-by-false-pairs", failsAt = "the title with the typed words")
   void aStopWordThatWasTypedFavoursTitlesWithOneThere() {
     play(
         run -> {
@@ -63,7 +60,6 @@ class TypedSearchesTest {
   }
 
   @Test
-  @KnownBug(value = "typing-men-finds-managers", failsAt = "the titles that begin so")
   void anUnfinishedWordIsNotTakenForAPlural() {
     play(
         run -> {
@@ -78,7 +74,24 @@ class TypedSearchesTest {
   }
 
   @Test
-  @KnownBug(value = "phrase-suggestions-repeat-words", failsAt = "the best suggestion")
+  void inEveryKindOfPrefixQueryItMayAlsoBeOne() {
+    play(
+        run -> {
+          fill(run, "", "'type': 'search_as_you_type', 'analyzer': 'jobs'", "Site Mentor", "Site Manager", "Site Man");
+          for (String query :
+              List.of(
+                  "'match_phrase_prefix': {'title': 'site men'}",
+                  "'match_bool_prefix': {'title': {'query': 'site men', 'operator': 'and'}}",
+                  "'multi_match': {'query': 'site men', 'type': 'bool_prefix', 'fields': 'title._2gram'}",
+                  "'simple_query_string': {'query': 'men*', 'analyze_wildcard': true, 'fields': 'title'}")) {
+            assertThat(titles(run, "'query': {" + query + "}"))
+                .as(query)
+                .containsExactlyInAnyOrder("Site Mentor", "Site Man");
+          }
+        });
+  }
+
+  @Test
   void aSuggestedPhraseHasEachWordOnceAndNoFiller() {
     play(
         run -> {
@@ -105,7 +118,6 @@ class TypedSearchesTest {
   }
 
   @Test
-  @KnownBug(value = "patterns-pass-over-ranges", failsAt = "the hits by a pattern")
   void aPatternOfNamesTakesInRangeFields() {
     play(
         run -> {
@@ -124,6 +136,13 @@ class TypedSearchesTest {
 
           assertThat(found).contains("Cook");
           assertThat(found).as("the hits by a pattern").containsExactlyInAnyOrder("Cook", "Vet");
+          for (String type : List.of("query_string", "simple_query_string", "multi_match")) {
+            for (String text : List.of("50", "vet", "vet*", "vet~1", "v?t vet", "\\\"vet\\\"")) {
+              assertThat(titles(run, "'query': {'%s': {'query': '%s'}}".formatted(type, text)))
+                  .as("%s in all fields by %s", text, type)
+                  .containsExactly("Vet");
+            }
+          }
         });
   }
 
