@@ -1,6 +1,6 @@
 # Pages by `from` in a point in time can repeat listings
 
-Status: partly fixed
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester, who read [the filling of first pages](spring-cursor-gets-an-empty-page.md). That was never released.
@@ -13,4 +13,5 @@ Kind: wrong answer
 
 **Cost.** A client that has read a later page, and goes back to a first page that has lost a listing, gets that 409 too. 0.3.0 gave it a short page.
 
-**Open.** The note is only in memory. If every keeper and the router restart between the two pages, the second repeats listings, though it skips none. The note belongs with the view, which is stored. `PointsInTimeTest.norOnceEveryNodeHasRestarted`.
+The note is only in memory, so the second page still repeated listings if every keeper and the router had restarted. The id now names the keepers' runs at its start. Once most of those have ended, a page is a 409 if a listing ahead of it has been written, and so is a first page with a gap.
+Storing the note with the view would spare those refusals, but changes the record store's format. `PointsInTimeTest.norOnceEveryNodeHasRestarted`.

@@ -161,7 +161,8 @@ final class SearchCommand implements Runnable {
   }
 
   private static boolean isText(JsonNode mapping) {
-    return List.of("text", "search_as_you_type").contains(mapping.path("type").asText()) && mapping.path("index").asBoolean(true);
+    return List.of("text", "search_as_you_type").contains(mapping.path("type").asText())
+        && mapping.path("index").asBoolean(true);
   }
 
   private static boolean isNested(JsonNode mapping) {

@@ -77,7 +77,8 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
       Counters counters, int server, List<Integer> groups, Function<ServedListings, T> reading) {
     Snapshot acquired = acquire();
     try {
-      return reading.apply(acquired.served(counters.map(), counters.sharesOf(server, groups), server, backlog));
+      return reading.apply(
+          acquired.served(counters.map(), counters.sharesOf(server, groups), server, backlog));
     } finally {
       acquired.release();
     }

@@ -70,7 +70,8 @@ final class Snapshot {
   }
 
   /** The shares of those owners, by group, as of a map, on whichever shelves they are. */
-  ServedListings served(ClusterMap asOf, Map<Integer, Set<Integer>> shares, int self, Backlog backlog) {
+  ServedListings served(
+      ClusterMap asOf, Map<Integer, Set<Integer>> shares, int self, Backlog backlog) {
     var answered = new HashMap<>(shares);
     long revision = served.revision();
     for (var each : shares.entrySet()) {

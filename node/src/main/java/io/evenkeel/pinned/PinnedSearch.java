@@ -1,6 +1,7 @@
 package io.evenkeel.pinned;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServerIndexes;
@@ -72,12 +73,18 @@ public final class PinnedSearch {
     var pinned = (Node.Pinned) requireNonNull(asked.postFilter());
     keeper.use(indexId, pinned.view());
     IndexInfo index = requireNonNull(asOf.index(indexId));
-    Plan plan = asked.withPostFilter(pinned.filter() instanceof Node.All ? null : pinned.filter());
+    Node.InView then =
+        pinned.filter() instanceof Node.InView own
+            ? own
+            : new Node.InView(asked.query(), pinned.filter());
+    Plan plan = asked.withPostFilter(then.filter() instanceof Node.All ? null : then.filter());
     if (readiness.require(shown, Edition.searched(index), pinned.view().start())) {
-      var finder = new PlaceFinder(store, keeper, asOf.ranges(), index, pinned.view(), plan);
+      var finder =
+          new PlaceFinder(
+              store, keeper, asOf.ranges(), index, pinned.view(), plan.withQuery(then.query()));
       VacancySearch vacancies =
           (known, untouched) -> known.of(shares, asOf, shown.progress(), untouched, finder);
-      shown.read(segments -> search(segments, finder, vacancies, pinned, out));
+      shown.read(segments -> search(segments, plan, finder, vacancies, pinned, out));
     } else {
       shown.search(plan, out);
     }
@@ -85,23 +92,24 @@ public final class PinnedSearch {
 
   private void search(
       List<ShownSegment> segments,
+      Plan plan,
       PlaceFinder finder,
       VacancySearch vacancies,
       Node.Pinned pinned,
       AnswerWriter out) {
-    Plan plan = finder.plan();
+    Node postFilter = requireNonNullElse(plan.postFilter(), Node.ALL);
     PinnedView view = pinned.view();
     var before = new Node.Before(view.start(), true);
     List<ShownSegment> untouched = Lists.map(segments, shown -> narrowed(shown, before));
     List<ShownSegment> written = without(segments, part -> untouched.get(part).slots());
     List<ShownSegment> edited =
-        Lists.map(written, shown -> narrowed(narrowed(shown, plan.query()), pinned.filter()));
+        Lists.map(written, shown -> narrowed(narrowed(shown, plan.query()), postFilter));
     if (!pinned.byPosition() && filled(plan.aggs().isEmpty() ? edited : written).isEmpty()) {
       Kernel.search(segments, plan, out);
       return;
     }
     if (!plan.aggs().isEmpty()) {
-      writeFacets(segments, written, finder, out);
+      writeFacets(segments, written, plan.withTopN(0), finder, out);
     }
     room.use(
         keyOf(finder, pinned.search()),
@@ -126,10 +134,11 @@ public final class PinnedSearch {
   private void writeFacets(
       List<ShownSegment> segments,
       List<ShownSegment> written,
+      Plan plan,
       PlaceFinder finder,
       AnswerWriter out) {
-    Plan plan = finder.plan().withTopN(0);
-    List<ShownSegment> newMatches = notInView(written, plan.query(), finder);
+    List<ShownSegment> matches = Lists.map(written, shown -> narrowed(shown, plan.query()));
+    List<ShownSegment> newMatches = notInView(matches, finder.plan().query(), finder);
     if (plan.aggs().stream().noneMatch(AggPlan.Global.class::isInstance)) {
       Kernel.search(filled(without(segments, part -> newMatches.get(part).slots())), plan, out);
       return;
@@ -148,10 +157,9 @@ public final class PinnedSearch {
         out);
   }
 
-  /** Those of the written listings that match a query now, and did not in the view. */
-  private List<ShownSegment> notInView(List<ShownSegment> written, Node query, PlaceFinder finder) {
+  /** Those of the written listings that did not match a query in the view. */
+  private List<ShownSegment> notInView(List<ShownSegment> matches, Node query, PlaceFinder finder) {
     var plan = new Plan(query, null, List.of(), List.of(), 1, false, List.of());
-    List<ShownSegment> matches = Lists.map(written, shown -> narrowed(shown, query));
     var unmatched = new ArrayList<ShownSegment>();
     room.use(
         keyOf(finder, Views.hashOf(plan)),

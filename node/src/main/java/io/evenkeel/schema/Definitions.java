@@ -141,11 +141,7 @@ public final class Definitions {
   void addToNext(ObjectNode grown, JsonNode found, Consumer<String> added) {
     Schema next = schema.next();
     if (next != null) {
-      MappingOverlay.followDynamic(
-          grown.withObject("/next/mappings"),
-          next.root(),
-          found,
-          added);
+      MappingOverlay.followDynamic(grown.withObject("/next/mappings"), next.root(), found, added);
     }
   }
 

@@ -1,15 +1,14 @@
 package io.evenkeel.schema;
 
-import static java.util.Objects.requireNonNull;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema.Checked;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.StrictJson;
-import org.jspecify.annotations.Nullable;
 
 /** Checks a new listing under its schema, the fields that it brings and the next edition. */
 final class ListingCheck {
@@ -91,8 +90,6 @@ final class ListingCheck {
 
   private Checked passed(AnalysedListing analysed) {
     return new Checked(
-        analysed.words(schema.wordSpace()).hashes(),
-        schema.pack(analysed, source.length),
-        null);
+        analysed.words(schema.wordSpace()).hashes(), schema.pack(analysed, source.length), null);
   }
 }

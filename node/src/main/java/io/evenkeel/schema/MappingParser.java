@@ -1,8 +1,8 @@
 package io.evenkeel.schema;
 
-import io.evenkeel.schema.analysis.AnalysisVersion;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.analysis.AnalysisVersion;
 import io.evenkeel.schema.analysis.Analyzers;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
@@ -108,8 +108,7 @@ final class MappingParser {
   private Mapped.Leaf leaf(String path, String typeName, Options options) {
     FieldType type = type(typeName, options);
     boolean hasDocValues =
-        type instanceof FieldType.Geo
-            || !(type instanceof FieldType.Text || type.isCompound());
+        type instanceof FieldType.Geo || !(type instanceof FieldType.Text || type.isCompound());
     // Without an index, OpenSearch searches doc values.
     boolean sortable = hasDocValues && options.flag("doc_values", true);
     boolean searchable = options.flag("index", true) || sortable;

@@ -1,9 +1,9 @@
 package io.evenkeel.statistics;
 
-import io.evenkeel.index.Counters;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.carrotsearch.hppc.LongLongHashMap;
+import io.evenkeel.index.Counters;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.map.ClusterMap;
@@ -45,9 +45,14 @@ final class Census {
    * @param excused see {@link Counters}
    */
   @Tag("Publisher$AskCounts")
-  record AskCounts(Edition edition, @Since(16) Long mapVersion, @Since(17) @Nullable Long recount, @Since(Counters.LEVEL) @Nullable List<Integer> excused)
+  record AskCounts(
+      Edition edition,
+      @Since(16) Long mapVersion,
+      @Since(17) @Nullable Long recount,
+      @Since(Counters.LEVEL) @Nullable List<Integer> excused)
       implements Question<TermCounts> {
-    AskCounts(Edition edition, Long mapVersion, @Nullable Long recount, @Nullable List<Integer> excused) {
+    AskCounts(
+        Edition edition, Long mapVersion, @Nullable Long recount, @Nullable List<Integer> excused) {
       this.edition = edition;
       this.mapVersion = Objects.requireNonNullElse(mapVersion, 0L);
       this.recount = recount;
@@ -117,7 +122,9 @@ final class Census {
         ask ->
             mapFor(ask)
                 .thenApplyAsync(
-                    asOf -> index.read(ask.edition, counters(ask, asOf), served -> countOwn(ask, served)),
+                    asOf ->
+                        index.read(
+                            ask.edition, counters(ask, asOf), served -> countOwn(ask, served)),
                     counting),
         (some, more) -> some.plus(more, passedUp()));
     tree.register(
@@ -172,7 +179,8 @@ final class Census {
 
   private CompletableFuture<Optional<Result>> take(Order order, boolean tallied) {
     Long recount = tallied ? loop.random().nextLong() : null;
-    return tree.gather(new AskCounts(order.edition, order.mapVersion, recount, order.excused), order.timeout)
+    return tree.gather(
+            new AskCounts(order.edition, order.mapVersion, recount, order.excused), order.timeout)
         .thenComposeAsync(
             gathered -> {
               TermCounts all = gathered.answer();

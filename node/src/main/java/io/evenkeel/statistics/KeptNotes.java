@@ -164,6 +164,19 @@ public final class KeptNotes {
     return reply;
   }
 
+  /** Names the present runs of the keepers, for {@link #mayHaveLostNotesSince}. */
+  public List<Integer> keeperRuns() {
+    return keepers.now().stream()
+        .map(keeper -> Long.hashCode(31 * keeper.bootId() + keeper.id()))
+        .toList();
+  }
+
+  /** Whether most keepers have restarted or been replaced since those ran. */
+  public boolean mayHaveLostNotesSince(List<Integer> runs) {
+    List<Integer> present = keeperRuns();
+    return 2 * present.stream().filter(runs::contains).count() <= present.size();
+  }
+
   /** The note of a key. Fails with a 503 if a keeper that might know it did not say. */
   public CompletableFuture<Optional<byte[]>> find(String key) {
     byte[] known = own.get(key);

@@ -1,39 +1,34 @@
 package io.evenkeel.statistics;
 
-import io.evenkeel.index.Counters;
-import io.evenkeel.wire.Since;
-import java.util.function.BiFunction;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.index.Counters;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.map.ShapeCache;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Tree;
+import io.evenkeel.wire.Since;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -59,7 +54,8 @@ public final class Publisher {
    * @param ready whether every index that answered has read all its listings
    * @param unready the servers of the others, if they have said who they are
    */
-  record Size(long listings, long stamp, boolean ready, @Since(Counters.LEVEL) List<Integer> unready) {
+  record Size(
+      long listings, long stamp, boolean ready, @Since(Counters.LEVEL) List<Integer> unready) {
     Size {
       unready = Objects.requireNonNullElse(unready, List.of());
     }
@@ -74,7 +70,11 @@ public final class Publisher {
     }
 
     Size plus(Size other) {
-      return new Size(listings + other.listings, stamp + other.stamp, ready && other.ready, Stream.concat(unready.stream(), other.unready.stream()).sorted().toList());
+      return new Size(
+          listings + other.listings,
+          stamp + other.stamp,
+          ready && other.ready,
+          Stream.concat(unready.stream(), other.unready.stream()).sorted().toList());
     }
   }
 
@@ -387,7 +387,8 @@ public final class Publisher {
         .thenAcceptAsync(
             taken -> {
               recounts.ended(startNanos, loop.nowNanos());
-              taken.ifPresent(result -> publish(result, size, exact && whole.test(result.missing())));
+              taken.ifPresent(
+                  result -> publish(result, size, exact && whole.test(result.missing())));
             },
             loop);
   }

@@ -49,10 +49,11 @@ final class RecountSchedule {
     return rested
         && !size.equals(lastCounted)
         && (whole
-                ? size.listings() < SMALL_INDEX
-                    || ofUnknownAge
-                    || drift >= (atRest ? DRIFT_AT_REST : DRIFT_UNDER_WRITES)
-                    || nowNanos - countedAtNanos > MAX_AGE.toNanos() : hasOutgrown(size));
+            ? size.listings() < SMALL_INDEX
+                || ofUnknownAge
+                || drift >= (atRest ? DRIFT_AT_REST : DRIFT_UNDER_WRITES)
+                || nowNanos - countedAtNanos > MAX_AGE.toNanos()
+            : hasOutgrown(size));
   }
 
   /** Whether the last count lacks most of these listings, so that even a partial one is better. */

@@ -1,15 +1,9 @@
 package io.evenkeel.statistics;
 
 import static java.util.Collections.disjoint;
-import io.evenkeel.index.Counters;
-import io.evenkeel.wire.Since;
-import java.util.function.BiFunction;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.index.Counters;
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
@@ -23,12 +17,17 @@ import io.evenkeel.statistics.Publisher.Size;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Question;
 import io.evenkeel.tree.Tree;
+import io.evenkeel.wire.Since;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /**
  * How the root learns the indexes' sizes. One poll of the servers covers all editions. The root
@@ -49,7 +48,8 @@ final class Sizes {
   private static final int TELLERS_PER_PERIOD = 64;
 
   /** It has the servers that are {@linkplain Counters excused} in each edition. */
-  record Ask(List<Edition> editions, @Since(Counters.LEVEL) Map<Edition, List<Integer>> excused) implements Question<Answer> {
+  record Ask(List<Edition> editions, @Since(Counters.LEVEL) Map<Edition, List<Integer>> excused)
+      implements Question<Answer> {
     Ask {
       excused = Objects.requireNonNullElse(excused, Map.of());
     }
@@ -67,7 +67,8 @@ final class Sizes {
   record Changed() implements NodeRequest<Boolean> {}
 
   /** The sums, the ids of the servers that gave no answer, and those that were excused. */
-  record Poll(Map<Edition, Size> sizes, List<Integer> missing, Map<Edition, List<Integer>> excused) {
+  record Poll(
+      Map<Edition, Size> sizes, List<Integer> missing, Map<Edition, List<Integer>> excused) {
     List<Integer> excused(Edition edition) {
       return excused.getOrDefault(edition, List.of());
     }
@@ -93,7 +94,8 @@ final class Sizes {
   private ClusterMap polledIn = ClusterMap.EMPTY;
   private boolean unsettled;
 
-  Sizes(Loop loop, Calls calls, Tree tree, MapSource maps, BiFunction<Edition, Counters, Size> own) {
+  Sizes(
+      Loop loop, Calls calls, Tree tree, MapSource maps, BiFunction<Edition, Counters, Size> own) {
     this.loop = loop;
     this.calls = calls;
     this.tree = tree;
@@ -166,7 +168,8 @@ final class Sizes {
     ClusterMap map = maps.current();
     for (Edition edition : editions) {
       Size size = own.apply(edition, new Counters(map, excused.getOrDefault(edition, List.of())));
-      sizes.put(edition, size.ready() ? size : new Size(size.listings(), size.stamp(), false, self(map)));
+      sizes.put(
+          edition, size.ready() ? size : new Size(size.listings(), size.stamp(), false, self(map)));
     }
     return new Answer(sizes);
   }

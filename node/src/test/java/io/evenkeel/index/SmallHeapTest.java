@@ -108,7 +108,10 @@ class SmallHeapTest {
       for (int id = 2; id <= count + 1; id++) {
         var edition = new Edition(id, 0);
         IndexedServer.await(
-            () -> indexes.readServed(edition, new Counters(server.current(), List.of()), ServedListings::count) == 1);
+            () ->
+                indexes.readServed(
+                        edition, new Counters(server.current(), List.of()), ServedListings::count)
+                    == 1);
       }
     }
   }

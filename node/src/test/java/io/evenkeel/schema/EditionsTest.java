@@ -98,7 +98,8 @@ class EditionsTest {
 
     Schema switched =
         ended(
-            Schema.parse(building.changed().withDynamicFields(found, 6)), Redefinition.Outcome.SWITCHED);
+            Schema.parse(building.changed().withDynamicFields(found, 6)),
+            Redefinition.Outcome.SWITCHED);
 
     assertThat(switched.field("posted").type()).isInstanceOf(FieldType.Keyword.class);
     assertThat(switched.field("posted").since()).isZero();

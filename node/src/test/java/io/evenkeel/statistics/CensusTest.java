@@ -1,13 +1,12 @@
 package io.evenkeel.statistics;
 
-import io.evenkeel.index.Counters;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.Counters;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.runtime.FeatureLevel;
@@ -193,7 +192,14 @@ class CensusTest {
       RareLimit limit, Predicate<List<Integer>> canLack) {
     var order =
         new Census.Order(
-            INDEX, 0, List.of(), Duration.ofSeconds(3), new Limit(100, 3_200), limit, true, canLack);
+            INDEX,
+            0,
+            List.of(),
+            Duration.ofSeconds(3),
+            new Limit(100, 3_200),
+            limit,
+            true,
+            canLack);
     return CompletableFuture.completedFuture(order)
         .thenComposeAsync(censuses.getFirst()::take, nodes.getFirst());
   }
@@ -203,7 +209,8 @@ class CensusTest {
     var index =
         new Publisher.ServingIndex() {
           @Override
-          public <T> T read(Edition edition, Counters counters, Function<ServedListings, T> reading) {
+          public <T> T read(
+              Edition edition, Counters counters, Function<ServedListings, T> reading) {
             return reading.apply(new ServedListings(SmallIndex.ofTitles(titles[server]), 0));
           }
         };

@@ -1,14 +1,12 @@
 package io.evenkeel.statistics;
 
-import java.util.stream.Stream;
-import io.evenkeel.index.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.Counters;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;
@@ -32,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -383,7 +382,8 @@ class KeepersTest {
     Publisher.ServingIndex index =
         new Publisher.ServingIndex() {
           @Override
-          public <T> T read(Edition edition, Counters counters, Function<ServedListings, T> reading) {
+          public <T> T read(
+              Edition edition, Counters counters, Function<ServedListings, T> reading) {
             int count = MockShares.countedBy(server, counters).map(each -> listings[each]).sum();
             String[] titles = Collections.nCopies(count, "nurse").toArray(String[]::new);
             return reading.apply(new ServedListings(SmallIndex.ofTitles(titles), titles.length));

@@ -1,12 +1,11 @@
 package io.evenkeel.statistics;
 
-import io.evenkeel.index.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.Counters;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.Group;

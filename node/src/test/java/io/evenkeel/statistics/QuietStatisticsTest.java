@@ -1,13 +1,12 @@
 package io.evenkeel.statistics;
 
-import io.evenkeel.index.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.Counters;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
@@ -167,7 +166,8 @@ class QuietStatisticsTest {
     var index =
         new Publisher.ServingIndex() {
           @Override
-          public <T> T read(Edition edition, Counters counters, Function<ServedListings, T> reading) {
+          public <T> T read(
+              Edition edition, Counters counters, Function<ServedListings, T> reading) {
             return reading.apply(Objects.requireNonNullElse(listings[server], ONE));
           }
         };

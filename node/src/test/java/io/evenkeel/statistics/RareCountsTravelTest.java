@@ -1,15 +1,14 @@
 package io.evenkeel.statistics;
 
-import io.evenkeel.index.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.Counters;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
 import io.evenkeel.index.segment.LiveSegment;
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
 import io.evenkeel.map.LocalCoordinator;
@@ -133,7 +132,8 @@ class RareCountsTravelTest {
     var index =
         new Publisher.ServingIndex() {
           @Override
-          public <T> T read(Edition edition, Counters counters, Function<ServedListings, T> reading) {
+          public <T> T read(
+              Edition edition, Counters counters, Function<ServedListings, T> reading) {
             List<LiveSegment> counted =
                 MockShares.countedBy(server, counters)
                     .filter(owner -> !rebuilding && owner <= 4)

@@ -1,11 +1,11 @@
 package io.evenkeel.sim.scale;
 
-import io.evenkeel.index.Counters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.coordinator.Coordinator;
 import io.evenkeel.coordinator.Tuning;
+import io.evenkeel.index.Counters;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.Rests;
 import io.evenkeel.index.ServedListings;
@@ -276,7 +276,8 @@ final class ScaleCluster {
         .start();
   }
 
-  private <T> T readServed(Edition edition, Counters counters, Function<ServedListings, T> reading) {
+  private <T> T readServed(
+      Edition edition, Counters counters, Function<ServedListings, T> reading) {
     return reading.apply(forStatistics);
   }
 }

@@ -68,7 +68,8 @@ public final class Compiler {
       case Node.Smallest n -> smallest(n, in);
       case Node.Before n -> new BeforeClause(n, in, scratch);
       case Node.PastCursor n -> compile(n.filter(), in, false);
-      case Node.Pinned _ -> throw new IllegalArgumentException("an index has no pinned views");
+      case Node.Pinned _, Node.InView _ ->
+          throw new IllegalArgumentException("an index has no pinned views");
       case Node.All _ -> Clause.ALL;
       case Node.None _ -> Clause.NONE;
       case Node.Exists n -> exists(n.field(), in);

@@ -1,7 +1,7 @@
 package io.evenkeel.index.match;
 
 import static java.util.Objects.requireNonNull;
-import io.evenkeel.schema.LuceneLayout;
+
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
@@ -13,6 +13,7 @@ import io.evenkeel.query.script.DocValues;
 import io.evenkeel.query.script.ScriptException;
 import io.evenkeel.query.script.SearchScript;
 import io.evenkeel.query.script.SearchScript.Use;
+import io.evenkeel.schema.LuceneLayout;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -41,7 +42,14 @@ public final class SegmentScript implements DocValues {
     for (int i = 0; i < numbers.length; i++) {
       numbers[i] = segment.numbers(fields.get(i).name());
       TermField terms = segment.terms(fields.get(i).name());
-      keywords[i] = terms == null || terms.isText() ? null : new Keywords(terms, fields.get(i).kind() == Script.Kind.BOOLEAN ? segment.numbers(LuceneLayout.REPEATS + fields.get(i).name()) : null);
+      keywords[i] =
+          terms == null || terms.isText()
+              ? null
+              : new Keywords(
+                  terms,
+                  fields.get(i).kind() == Script.Kind.BOOLEAN
+                      ? segment.numbers(LuceneLayout.REPEATS + fields.get(i).name())
+                      : null);
     }
     run = script.on(this);
   }

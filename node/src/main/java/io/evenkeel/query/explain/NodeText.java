@@ -92,6 +92,7 @@ public final class NodeText {
       case Node.Scripted n -> "script [" + n.script().source() + "]";
       case Node.PastCursor n -> of(n.filter());
       case Node.Pinned n -> of(n.filter());
+      case Node.InView n -> of(n.filter());
       case Node.Smallest n -> "min(" + n.field() + "):" + n.text();
     };
   }

@@ -1,6 +1,5 @@
 package io.evenkeel.query.parse;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.query.plan.Node;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
@@ -139,7 +139,9 @@ final class Match {
   @Nullable Node in(Mapped.Leaf field, float boost) {
     Analyzer own = analyzerOf(field);
     if (own != null) {
-      return kind == Kind.WORDS || kind == Kind.PHRASE || (kind == Kind.WORDS_SO_FAR && !endsInAWord(own))
+      return kind == Kind.WORDS
+              || kind == Kind.PHRASE
+              || (kind == Kind.WORDS_SO_FAR && !endsInAWord(own))
           ? analyzed(field, new TextLeaves(context, field.path(), fuzziness, boost))
           : unfinished(field, own, boost, leaves -> analyzed(field, leaves));
     }
@@ -169,7 +171,8 @@ final class Match {
     if (last == null) {
       return begun.apply(plain);
     }
-    Node asTyped = begun.apply(new TextLeaves(context, field.path(), fuzziness, boost, last::undone));
+    Node asTyped =
+        begun.apply(new TextLeaves(context, field.path(), fuzziness, boost, last::undone));
     Node whole = built(field, plain, isPhrase() ? Kind.PHRASE : Kind.WORDS);
     return asTyped == null || whole == null ? null : Nodes.disMax(List.of(asTyped, whole), 0);
   }
@@ -213,7 +216,11 @@ final class Match {
         });
     return positions.isEmpty()
         ? null
-        : unfinished(field, own, boost, leaves -> leaves.endingInPrefixes(positions, operator, minimumShould));
+        : unfinished(
+            field,
+            own,
+            boost,
+            leaves -> leaves.endingInPrefixes(positions, operator, minimumShould));
   }
 
   /** Analyses the text as for a field, and lets {@code leaves} turn its terms into nodes. */

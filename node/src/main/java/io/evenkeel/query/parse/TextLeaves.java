@@ -1,6 +1,5 @@
 package io.evenkeel.query.parse;
 
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.query.plan.Node;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.index.Term;
@@ -38,7 +38,12 @@ class TextLeaves {
     this(context, field, fuzziness, boost, UnaryOperator.identity());
   }
 
-  TextLeaves(ParseContext context, String field, Fuzziness fuzziness, float boost, UnaryOperator<String> asPrefix) {
+  TextLeaves(
+      ParseContext context,
+      String field,
+      Fuzziness fuzziness,
+      float boost,
+      UnaryOperator<String> asPrefix) {
     this.asPrefix = asPrefix;
     this.context = context;
     this.field = field;
@@ -191,7 +196,8 @@ class TextLeaves {
     int last = given.getLast().position();
     List<Word> words =
         given.stream()
-            .map(word -> word.position() < last ? word : new Word(asPrefix.apply(word.text()), last))
+            .map(
+                word -> word.position() < last ? word : new Word(asPrefix.apply(word.text()), last))
             .toList();
     List<String> limited =
         limitedCompletions(

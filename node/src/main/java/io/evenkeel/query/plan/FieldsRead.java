@@ -74,6 +74,7 @@ public final class FieldsRead implements Predicate<String> {
       case Node.MinScore n -> add(n.query());
       case Node.PastCursor n -> add(n.filter());
       case Node.Pinned n -> add(n.filter());
+      case Node.InView n -> List.of(n.query(), n.filter()).forEach(this::add);
       case Node.DisMax n -> n.choices().forEach(this::add);
       case Node.Blend n -> List.of(n.query(), n.other()).forEach(this::add);
       case Node.Bool n ->

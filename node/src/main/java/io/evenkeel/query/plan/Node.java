@@ -238,6 +238,15 @@ public sealed interface Node {
   @Since(PinnedView.LEVEL)
   record Pinned(PinnedView view, long search, Node filter, boolean byPosition) implements Node {}
 
+  /**
+   * As the whole filter of a {@link Pinned}, it gives the versions in the view a query of their
+   * own, in place of the plan's.
+   */
+  @Since(InView.LEVEL)
+  record InView(Node query, Node filter) implements Node {
+    public static final int LEVEL = 18;
+  }
+
   /** One of so many parts of all listings, by a hash of their ids. */
   @Since(PinnedView.LEVEL)
   record Slice(int number, int count) implements Node {}

@@ -40,6 +40,10 @@ public record Plan(
     return new Plan(query, filter, sort, after, topN, scored, aggs);
   }
 
+  public Plan withQuery(Node other) {
+    return new Plan(other, postFilter, sort, after, topN, scored, aggs);
+  }
+
   public Plan withoutAggs() {
     return new Plan(query, postFilter, sort, after, topN, scored, List.of());
   }
@@ -86,6 +90,6 @@ public record Plan(
   }
 
   public Plan within(Node filter) {
-    return new Plan(Nodes.filtered(query, filter), postFilter, sort, after, topN, scored, aggs);
+    return withQuery(Nodes.filtered(query, filter));
   }
 }

@@ -124,10 +124,7 @@ final class PhraseSuggester {
     ArrayNode options = Suggestions.entry(entries, text, 0, text.length());
     List<TermSuggester.Word> tokens = TermSuggester.words(analyzer, text);
     List<String> typed =
-        tokens.stream()
-            .filter(TermSuggester.Word::isPlain)
-            .map(TermSuggester.Word::text)
-            .toList();
+        tokens.stream().filter(TermSuggester.Word::isPlain).map(TermSuggester.Word::text).toList();
     if (typed.isEmpty() && !tokens.isEmpty()) {
       throw ApiException.badRequest(
           "[phrase] needs single words, but its [analyzer] gives only shingles");

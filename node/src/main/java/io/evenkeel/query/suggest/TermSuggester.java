@@ -1,7 +1,5 @@
 package io.evenkeel.query.suggest;
 
-import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
-import org.apache.lucene.analysis.shingle.ShingleFilter;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.evenkeel.query.parse.NearWords;
 import io.evenkeel.query.parse.NearWords.Term;
@@ -19,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.shingle.ShingleFilter;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 
 /** The {@code term} suggester. */
 final class TermSuggester {
@@ -110,7 +110,8 @@ final class TermSuggester {
                 term.toString(),
                 offsets.startOffset(),
                 offsets.endOffset(),
-                step.getPositionIncrement() > 0 && !type.type().equals(ShingleFilter.DEFAULT_TOKEN_TYPE)));
+                step.getPositionIncrement() > 0
+                    && !type.type().equals(ShingleFilter.DEFAULT_TOKEN_TYPE)));
       }
       tokens.end();
     } catch (IOException e) {

@@ -1,7 +1,5 @@
 package io.evenkeel.rest.cluster;
 
-import io.evenkeel.runtime.Release;
-import io.evenkeel.rest.Limits;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
@@ -12,11 +10,13 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.BalanceClient;
 import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Traffic;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Release;
 import io.evenkeel.vitals.Resources;
 import io.evenkeel.vitals.Vitals;
 import io.evenkeel.vitals.VitalsClient;
@@ -64,7 +64,12 @@ public record NodeStats(
         .putArray("bound_address")
         .add(self.http.toString());
     servers.stream().filter(ServerInfo::live).forEach(server -> server(nodes, server));
-    nodes.forEach(node -> ((ObjectNode) node).put("version", RootEndpoint.API_VERSION).put("build_type", RootEndpoint.BUILD_TYPE).put("build_hash", Release.NAME));
+    nodes.forEach(
+        node ->
+            ((ObjectNode) node)
+                .put("version", RootEndpoint.API_VERSION)
+                .put("build_type", RootEndpoint.BUILD_TYPE)
+                .put("build_hash", Release.NAME));
     return answer(nodes, servers.size() + 1);
   }
 

@@ -159,16 +159,21 @@ public final class Fence {
    * The search, with every plan in it kept to the listings that were the user's at its start, and
    * still are. The start alone will not do, since a client can make up a scroll's.
    */
-  public SearchRequest around(SearchRequest search, long startMillis) {
+  public SearchRequest around(SearchRequest search, long startMillis, int featureLevel) {
     if (filter == null) {
       return search;
     }
-    Node atStart = filterAt(startMillis);
+    Node atStart = filterAt(Math.min(startMillis, clock.millis()));
     Node present = filter();
     Node own = atStart.equals(present) ? present : Nodes.filtered(atStart, present);
     Extras extras = search.extras();
     return search
-        .withPlan(around(search.plan(), own))
+        .withPlan(
+            !atStart.equals(present)
+                    && featureLevel >= Node.InView.LEVEL
+                    && search.plan().postFilter() instanceof Node.Pinned pinned
+                ? aroundEachVersion(search.plan(), pinned, atStart, present)
+                : around(search.plan(), own))
         .withExtras(
             extras == null
                 ? null
@@ -178,6 +183,14 @@ public final class Fence {
                             each ->
                                 new Preliminaries.Premise(around(each.plan(), own), each.holds()))
                         .toList()));
+  }
+
+  /** A listing that was written since a view's start has one version for each of the filters. */
+  private static Plan aroundEachVersion(Plan plan, Node.Pinned pinned, Node atStart, Node present) {
+    Node written = Nodes.not(new Node.Before(pinned.view().start(), true));
+    var then = new Node.InView(Nodes.filtered(plan.query(), atStart), pinned.filter());
+    return around(plan, Nodes.filtered(present, Nodes.anyOf(List.of(atStart, written))))
+        .withPostFilter(new Node.Pinned(pinned.view(), pinned.search(), then, pinned.byPosition()));
   }
 
   private static Plan around(Plan plan, Node own) {

@@ -1,6 +1,5 @@
 package io.evenkeel.rest.index;
 
-import io.evenkeel.schema.json.StrictJson;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,6 +12,7 @@ import io.evenkeel.schema.IndexSettings;
 import io.evenkeel.schema.MappingOverlay;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -59,7 +59,9 @@ public final class Templates {
                 ? fitting(legacy, index, "order")
                 : layersOf(best.getLast(), components.known()));
     layers.add(request);
-    return layers.size() == 1 ? request : request.deepCopy().setAll(merged(index, layers, !best.isEmpty()));
+    return layers.size() == 1
+        ? request
+        : request.deepCopy().setAll(merged(index, layers, !best.isEmpty()));
   }
 
   /** The patterns of the new indexes that could get an alias of one of those names or patterns. */

@@ -277,9 +277,11 @@ public final class ByQuery implements TaskWork {
         .toList();
   }
 
-  private static SearchRequest fenced(MatchPages source) {
+  private SearchRequest fenced(MatchPages source) {
     Fence fence = source.index().fence();
-    return fence == null ? source.check() : fence.around(source.check(), source.nowMillis());
+    return fence == null
+        ? source.check()
+        : fence.around(source.check(), source.nowMillis(), indexes.featureLevel());
   }
 
   private Permit permit(Task task) {

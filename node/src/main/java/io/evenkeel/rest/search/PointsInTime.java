@@ -47,6 +47,7 @@ public record PointsInTime(Searcher searcher) {
   private static final String PATH = "/_search/point_in_time";
   private static final String KEEP_ALIVE = "keep_alive";
   private static final String STATISTICS = "statistics";
+  private static final String KEEPERS = "keepers";
 
   /** Its searches have no order, so the longest time that any of them asks for holds. */
   private static final long TURN = 1;
@@ -85,6 +86,7 @@ public record PointsInTime(Searcher searcher) {
     OpenIndex index = selected.getFirst();
     int statistics = searcher.service().weights().newest(index.info()).join().version();
     ObjectNode place = Json.object().put("keep", keepMillis).put(STATISTICS, statistics);
+    scrolls().ids().notes().keeperRuns().forEach(place.putArray(KEEPERS)::add);
     PinnedCursor.noteHistory(searcher.coordination().map(), place);
     PinnedView view =
         views()
@@ -175,6 +177,7 @@ public record PointsInTime(Searcher searcher) {
             ? new PagesByFrom(
                     scrolls().ids().notes(),
                     "from %x %x".formatted(view.id(), matches.meaningIn(index)),
+                    place.path(KEEPERS).valueStream().map(JsonNode::asInt).toList(),
                     () -> page(matches, weights, view, true, request.permit()),
                     filled)
                 .page()

@@ -234,7 +234,9 @@ public record Searcher(
       OpenIndex index, long nowMillis, Function<SearchParser, SearchRequest> parse) {
     Fence fence = index.fence();
     Function<SearchParser, SearchRequest> fenced =
-        fence == null ? parse : parse.andThen(search -> fence.around(search, nowMillis));
+        fence == null
+            ? parse
+            : parse.andThen(search -> fence.around(search, nowMillis, indexes.featureLevel()));
     return statistics -> fenced.apply(parser(index, statistics, nowMillis));
   }
 

@@ -232,7 +232,8 @@ public final class Analyzers {
 
   /** One of these analyzers, giving only runs of that many of its words. */
   public Analyzer shingled(Analyzer words, int size) {
-    return shingled.computeIfAbsent(new Shingles.Of(words, size), kind -> new Shingles(kind, version));
+    return shingled.computeIfAbsent(
+        new Shingles.Of(words, size), kind -> new Shingles(kind, version));
   }
 
   /** The analyzer called {@code name} if the index defines one, else the fallback. */

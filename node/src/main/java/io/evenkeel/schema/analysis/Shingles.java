@@ -1,14 +1,14 @@
 package io.evenkeel.schema.analysis;
 
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
 import java.io.IOException;
 import java.util.function.UnaryOperator;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.AnalyzerWrapper;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.shingle.FixedShingleFilter;
-import io.evenkeel.schema.json.Options;
-import io.evenkeel.schema.json.StrictJson;
-import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.AnalyzerWrapper;
 
 /** Any analyzer, followed by a filter that gives only runs of some number of its words. */
 final class Shingles extends AnalyzerWrapper {
@@ -40,7 +40,8 @@ final class Shingles extends AnalyzerWrapper {
     filter =
         version.isAtLeast(AnalysisVersion.SHINGLES)
             ? in ->
-                MeteredTokens.multiplied(new Limited(new FixedShingleFilter(in, kind.size, " ", "")))
+                MeteredTokens.multiplied(
+                    new Limited(new FixedShingleFilter(in, kind.size, " ", "")))
             : startingAtGaps(kind);
   }
 
@@ -64,7 +65,6 @@ final class Shingles extends AnalyzerWrapper {
 
   @Override
   protected TokenStreamComponents wrapComponents(String field, TokenStreamComponents parts) {
-    return new TokenStreamComponents(
-        parts.getSource(), filter.apply(parts.getTokenStream()));
+    return new TokenStreamComponents(parts.getSource(), filter.apply(parts.getTokenStream()));
   }
 }

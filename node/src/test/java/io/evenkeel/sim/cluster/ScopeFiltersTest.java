@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Scope;
-import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -125,7 +124,6 @@ class ScopeFiltersTest extends TwoEmployers {
   }
 
   @Test
-  @KnownBug(value = "renewed-listing-leaves-a-scroll-under-now", failsAt = "the second page")
   void aListingThatIsPostedAgainStaysInAScroll() {
     Caller site = user("{'range': {'published': {'lte': 'now'}}}", List.of(), "copy");
     play(
@@ -144,6 +142,34 @@ class ScopeFiltersTest extends TwoEmployers {
                   "POST /_search/scroll {'scroll_id': %s}".formatted(first.path("_scroll_id")));
 
           assertThat(second.findValuesAsText("_id")).as("the second page").containsExactly("b");
+        });
+  }
+
+  @Test
+  void soDoesOneThatIsRenewedBeforeItExpires() {
+    Caller site = user("{'range': {'expires': {'gt': 'now'}}}", List.of(), "copy");
+    play(
+        () -> {
+          String put = "PUT /copy/_doc/%s?refresh=true {'expires': %s}";
+          long now = run.cluster.whole.time.millis();
+          ok(Caller.LOCAL, put.formatted("a", "'2999-01-01'"));
+          ok(Caller.LOCAL, put.formatted("renewed", now + 20_000));
+          ok(Caller.LOCAL, put.formatted("expiring", now + 20_000));
+          ok(Caller.LOCAL, put.formatted("revived", now - 20_000));
+          String pit =
+              ok(site, "POST /copy/_search/point_in_time?keep_alive=5m").path("pit_id").asText();
+          ok(Caller.LOCAL, put.formatted("renewed", "'2999-01-01'"));
+          ok(Caller.LOCAL, put.formatted("revived", "'2999-01-01'"));
+          run.pass(40);
+
+          JsonNode page =
+              ok(
+                  site,
+                  "POST /_search {'pit': {'id': '%s'}, 'sort': '_id', 'aggs': {'n': {'value_count': {'field': 'expires'}}}}"
+                      .formatted(pit));
+
+          assertThat(page.findValuesAsText("_id")).containsExactly("a", "renewed");
+          assertThat(page.at("/aggregations/n/value").asInt()).isEqualTo(2);
         });
   }
 }

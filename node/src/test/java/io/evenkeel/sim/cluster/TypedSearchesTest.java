@@ -77,7 +77,13 @@ class TypedSearchesTest {
   void inEveryKindOfPrefixQueryItMayAlsoBeOne() {
     play(
         run -> {
-          fill(run, "", "'type': 'search_as_you_type', 'analyzer': 'jobs'", "Site Mentor", "Site Manager", "Site Man");
+          fill(
+              run,
+              "",
+              "'type': 'search_as_you_type', 'analyzer': 'jobs'",
+              "Site Mentor",
+              "Site Manager",
+              "Site Man");
           for (String query :
               List.of(
                   "'match_phrase_prefix': {'title': 'site men'}",

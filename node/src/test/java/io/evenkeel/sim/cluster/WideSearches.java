@@ -1,6 +1,5 @@
 package io.evenkeel.sim.cluster;
 
-import io.evenkeel.index.Counters;
 import io.evenkeel.fanout.Answer;
 import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Job;
@@ -10,6 +9,7 @@ import io.evenkeel.fanout.Scope;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.fanout.Topology;
+import io.evenkeel.index.Counters;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.Share;
@@ -150,7 +150,8 @@ final class WideSearches {
     return group.owners().stream().mapToLong(owner -> matches(group.id(), owner)).sum();
   }
 
-  private static <T> T read(Edition edition, Counters counters, Function<ServedListings, T> reading) {
+  private static <T> T read(
+      Edition edition, Counters counters, Function<ServedListings, T> reading) {
     return reading.apply(ONE_LISTING);
   }
 
