@@ -100,24 +100,7 @@ public record PointsInTime(Searcher searcher) {
             .view();
     PinnedCursor.write(view, scrolls().ids(), place);
     long nowMillis = searcher.clock().millis();
-    var id =
-        new ScrollId(
-            index.name(),
-            index.id(),
-            index.schema().edition(),
-            CursorWeights.reading(index.schema()),
-            index.info().mappingVersion(),
-            0,
-            null,
-            nowMillis,
-            "",
-            Map.of(),
-            List.of(),
-            List.of(),
-            index.filter() == null ? null : index.filter().toString(),
-            0,
-            0,
-            place.toString());
+    var id = ScrollId.ofPointInTime(index, nowMillis, place.toString());
     String text = scrolls().ids().spell(id);
     int servers = searcher.coordination().map().servers().size();
     return RestResponse.object(

@@ -2,6 +2,7 @@ package io.evenkeel.rest.search;
 
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.parse.Expansions;
+import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.search.CursorWeights;
 import io.evenkeel.statistics.Extract;
@@ -98,6 +99,27 @@ record ScrollId(
     } catch (MalformedException _) {
       throw unreadable();
     }
+  }
+
+  /** That of a point in time, which has no search of its own. */
+  static ScrollId ofPointInTime(OpenIndex index, long nowMillis, String place) {
+    return new ScrollId(
+        index.name(),
+        index.id(),
+        index.schema().edition(),
+        CursorWeights.reading(index.schema()),
+        index.info().mappingVersion(),
+        0,
+        null,
+        nowMillis,
+        "",
+        Map.of(),
+        List.of(),
+        List.of(),
+        index.filter() == null ? null : index.filter().toString(),
+        0,
+        0,
+        place);
   }
 
   static ApiException unreadable() {
