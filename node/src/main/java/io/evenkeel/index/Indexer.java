@@ -213,7 +213,7 @@ final class Indexer implements AutoCloseable {
     }
     current.index().follow(parts.maps().current());
     indexChanges(current);
-    current.recent().forgetSettled();
+    current.recent().forgetSome(clock.nowNanos());
     publishIfChanged(current);
     long rest = reconcile(current);
     maintain(current);

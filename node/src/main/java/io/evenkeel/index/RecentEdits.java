@@ -6,10 +6,12 @@ import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Cut;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,8 +31,20 @@ final class RecentEdits implements AutoCloseable {
   /** Every snapshot and view takes time for each note. Beyond this, the oldest are dropped. */
   static final int MOST_NOTES = 4096;
 
-  /** As in {@link Undo.Edit}. */
-  private record Note(long position, long earlier, Trail trail, Undo.@Nullable Version replaced) {}
+  /** The same for the replaced versions' sizes. The store must still have those that are hits. */
+  private static final long MOST_BYTES = HeapShare.REPLACED_VERSIONS.mostBytes() / 4;
+
+  /** A group without a leader settles nothing, and must not keep what folds have replaced. */
+  static final Duration LONGEST_SPENT = Duration.ofSeconds(5);
+
+  /** As in {@link Undo.Edit}, with the size of the replaced version. */
+  private record Note(
+      long position,
+      long seqNo,
+      long earlier,
+      Trail trail,
+      Undo.@Nullable Version replaced,
+      long bytes) {}
 
   /** What has become of an id that has notes. */
   private static final class Trail {
@@ -55,6 +69,9 @@ final class RecentEdits implements AutoCloseable {
     final ArrayDeque<Note> inOrder = new ArrayDeque<>();
     final Map<String, Trail> trails = new HashMap<>();
     long floor;
+
+    /** The last position that gave an id with notes another owner. */
+    long lastMove;
   }
 
   /** The latest form of a segment that some notes name. */
@@ -64,6 +81,8 @@ final class RecentEdits implements AutoCloseable {
 
     /** Whether the last snapshot held it for the notes alone. */
     boolean offShelf;
+
+    @Nullable Long dropAtNanos;
 
     Hold(Segment segment) {
       this.segment = segment;
@@ -76,6 +95,7 @@ final class RecentEdits implements AutoCloseable {
   private final Postings.Buffer buffer = new Postings.Buffer();
   private Cut settled = Cut.NONE;
   private int count;
+  private long bytes;
   private boolean freed;
 
   void keepAfter(Cut cut) {
@@ -96,7 +116,7 @@ final class RecentEdits implements AutoCloseable {
     Listing after = change.after();
     if (before != null && after != null && !change.isMove() && position > notes.floor) {
       if (position > settled.of(group) && (before.deleted() || taken.segment() != null)) {
-        note(notes, position, before, taken);
+        note(notes, position, before, after.seqNo(), taken);
       } else {
         forgetTo(notes, position);
         notes.floor = position;
@@ -104,13 +124,15 @@ final class RecentEdits implements AutoCloseable {
     }
     Trail trail = notes.trails.isEmpty() ? null : notes.trails.get(change.latest().id());
     if (trail != null) {
+      notes.lastMove = trail.owner.equals(change.latest().owner()) ? notes.lastMove : position;
       trail.owner = change.latest().owner();
       trail.live = after != null && !after.deleted();
       trail.place = null;
     }
   }
 
-  private void note(Notes notes, long position, Listing before, LocalIndex.Taken taken) {
+  private void note(
+      Notes notes, long position, Listing before, long seqNo, LocalIndex.Taken taken) {
     Segment segment = taken.segment();
     Undo.Version replaced = null;
     if (segment != null) {
@@ -118,9 +140,11 @@ final class RecentEdits implements AutoCloseable {
       replaced = new Undo.Version(new Undo.Place(segment, taken.slot()), before.owner());
     }
     Trail trail = notes.trails.computeIfAbsent(before.id(), _ -> new Trail(before));
-    notes.inOrder.add(new Note(position, trail.lastNoted, trail, replaced));
+    notes.inOrder.add(new Note(position, seqNo, trail.lastNoted, trail, replaced, before.bytes()));
     trail.lastNoted = position;
-    if (++count > MOST_NOTES) {
+    count++;
+    bytes += before.bytes();
+    while ((count > MOST_NOTES || bytes > MOST_BYTES) && !notes.inOrder.isEmpty()) {
       forgetTo(notes, notes.inOrder.getFirst().position);
     }
   }
@@ -135,22 +159,33 @@ final class RecentEdits implements AutoCloseable {
     }
   }
 
-  /** Forgets the edits that no search will leave out. */
-  void forgetSettled() {
-    if (count > 0) {
-      groups.forEach(
-          (group, notes) -> {
-            if (!notes.inOrder.isEmpty()) {
-              forgetTo(notes, settled.of(group));
-            }
-          });
+  /** Forgets the edits that no search will leave out, or that cost too much to keep. */
+  void forgetSome(long nowNanos) {
+    forgetTo(settled);
+    for (Hold hold : holds.values()) {
+      if (hold.offShelf && hold.dropAtNanos == null) {
+        hold.dropAtNanos = nowNanos + LONGEST_SPENT.toNanos();
+      } else if (hold.dropAtNanos != null && nowNanos - hold.dropAtNanos >= 0) {
+        forgetTo(Cut.NONE);
+        return;
+      }
     }
+  }
+
+  private void forgetTo(Cut cut) {
+    groups.forEach(
+        (group, notes) -> {
+          if (!notes.inOrder.isEmpty()) {
+            forgetTo(notes, cut.of(group));
+          }
+        });
   }
 
   private void forgetTo(Notes notes, long position) {
     while (!notes.inOrder.isEmpty() && notes.inOrder.getFirst().position <= position) {
       Note note = notes.inOrder.removeFirst();
       count--;
+      bytes -= note.bytes;
       notes.floor = note.position;
       if (note.trail.lastNoted == note.position) {
         notes.trails.remove(note.trail.id);
@@ -212,9 +247,15 @@ final class RecentEdits implements AutoCloseable {
       }
       edits.add(
           new Undo.Edit(
-              note.position, note.earlier, trail.hash, note.replaced, trail.place, trail.owner));
+              note.position,
+              note.seqNo,
+              note.earlier,
+              trail.hash,
+              note.replaced,
+              trail.place,
+              trail.owner));
     }
-    return new Undo.Log(notes.floor, edits);
+    return new Undo.Log(notes.floor, edits, notes.lastMove > notes.floor);
   }
 
   private static boolean isLive(Undo.@Nullable Place place, Map<Object, LiveSegment> shelved) {
@@ -237,6 +278,6 @@ final class RecentEdits implements AutoCloseable {
 
   @Override
   public void close() {
-    groups.values().forEach(notes -> forgetTo(notes, Long.MAX_VALUE));
+    forgetTo(Cut.NONE);
   }
 }

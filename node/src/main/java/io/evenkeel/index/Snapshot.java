@@ -163,7 +163,7 @@ final class Snapshot {
           continue;
         }
         for (Copy copy : copies) {
-          var progress = new View.Progress(group, copy.group, copy.mark.position());
+          var progress = new View.Progress(group, copy.group, copy.mark.position(), null);
           sources.add(new WantedShares.Source(progress, logOf(copy, backlog)));
         }
         owners.put(group, ownersIn(asOf, group, new HashSet<>()));
@@ -182,7 +182,7 @@ final class Snapshot {
             && copy.mark.equals(marks.get(copy.group))
             && !backlog.hasSplit(copy.group, copy.mark.depth())
         ? log
-        : new Undo.Log(copy.mark.position(), List.of());
+        : new Undo.Log(copy.mark.position(), List.of(), false);
   }
 
   /** The copies that answer for a group as of that map, or none if it cannot be answered. */

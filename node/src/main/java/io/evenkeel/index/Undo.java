@@ -36,6 +36,7 @@ record Undo(Map<Integer, Log> logs, Map<Object, Segment> segments) {
    */
   record Edit(
       long position,
+      long seqNo,
       long earlier,
       long hash,
       @Nullable Version replaced,
@@ -47,8 +48,9 @@ record Undo(Map<Integer, Log> logs, Map<Object, Segment> segments) {
    *
    * @param floor no edit up to this position can be left out
    * @param edits all those after it, in order
+   * @param moved whether any of their ids may have changed its owner since
    */
-  record Log(long floor, List<Edit> edits) {
+  record Log(long floor, List<Edit> edits, boolean moved) {
     /** How many of the edits are at or before a position. */
     int countTo(long position) {
       int low = 0;

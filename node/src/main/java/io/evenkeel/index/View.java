@@ -31,13 +31,27 @@ public final class View implements AutoCloseable {
       List<ShownSegment> segments, List<Integer> refused, List<Progress> progress, long[] shown) {}
 
   /**
-   * Up to which position of a group's log it shows all the writes to its shares. It may show new
-   * listings from later, if a cut leaves an edit out.
+   * How much of a group's log it shows.
    *
    * @param copy the group whose log that is. It is another if this server is a split behind or
    *     ahead
+   * @param position up to which the index has the log
+   * @param firstHidden the first edit of its shares that the cut leaves out, if any
    */
-  public record Progress(int group, int copy, long position) {}
+  public record Progress(int group, int copy, long position, @Nullable Hidden firstHidden) {
+    /** Up to where it shows every write to its shares. */
+    public long wholeTo() {
+      return firstHidden == null ? position : firstHidden.position - 1;
+    }
+
+    /** Whether the cut leaves out a write before that sequence number. */
+    public boolean hidesBefore(long seqNo) {
+      return firstHidden != null && firstHidden.seqNo < seqNo;
+    }
+  }
+
+  /** An edit that is indexed and not shown. */
+  public record Hidden(long position, long seqNo) {}
 
   private final Snapshot snapshot;
   private final Scope scope;

@@ -34,6 +34,7 @@ final class WantedShares {
   private final List<Integer> refused;
   private final List<Source> sources;
   private final List<View.Progress> progress;
+  private final boolean acrossSplit;
   private final Ranges ranges;
   private final Selection selection;
   private final Undo undo;
@@ -55,6 +56,7 @@ final class WantedShares {
     this.selection = selection;
     this.undo = undo;
     progress = sources.stream().map(Source::progress).toList();
+    acrossSplit = progress.stream().anyMatch(each -> each.copy() != each.group());
   }
 
   View.Scope at(Cut cut) {
@@ -88,7 +90,7 @@ final class WantedShares {
     long[] cuts = new long[progress.size()];
     for (int i = 0; i < cuts.length; i++) {
       int copy = progress.get(i).copy();
-      int first = 0;
+      int first = acrossSplit ? 0 : i;
       while (progress.get(first).copy() != copy) {
         first++;
       }
@@ -109,12 +111,15 @@ final class WantedShares {
     var slots = new ChangedSlots();
     for (int i = 0; i < skipped.length; i++) {
       View.Progress whole = progress.get(i);
-      List<Undo.Edit> all = sources.get(i).log.edits();
-      floors[i] = lastMovedAway(whole.group(), all.subList(skipped[i], all.size()));
-      int first = Math.max(skipped[i], sources.get(i).log.countTo(floors[i]));
-      long firstHidden = undo(whole.group(), all.subList(first, all.size()), slots);
-      if (firstHidden <= whole.position()) {
-        reached.set(i, new View.Progress(whole.group(), whole.copy(), firstHidden - 1));
+      Undo.Log log = sources.get(i).log;
+      List<Undo.Edit> all = log.edits();
+      if (log.moved()) {
+        floors[i] = lastMovedAway(whole.group(), all.subList(skipped[i], all.size()));
+      }
+      int first = Math.max(skipped[i], log.countTo(floors[i]));
+      View.Hidden hidden = undo(whole.group(), all.subList(first, all.size()), slots);
+      if (hidden != null) {
+        reached.set(i, new View.Progress(whole.group(), whole.copy(), whole.position(), hidden));
       }
     }
     return new Undone(skipped, floors, slots.segments(), reached);
@@ -137,15 +142,15 @@ final class WantedShares {
     return 0;
   }
 
-  /** Returns the position of the first that is of a wanted share, or the highest long. */
-  private long undo(int group, List<Undo.Edit> edits, ChangedSlots slots) {
+  /** Returns the first that is of a wanted share, if any is. */
+  private View.@Nullable Hidden undo(int group, List<Undo.Edit> edits, ChangedSlots slots) {
     Selection.Owners wanted = requireNonNull(selection.groups().get(group));
-    long firstHidden = Long.MAX_VALUE;
+    View.Hidden first = null;
     for (Undo.Edit edit : edits) {
       if (edit.earlier() < edits.getFirst().position()
           && wanted.servers().contains(edit.owner().at(wanted.generation()))
           && ranges.groupOf(edit.hash()) == group) {
-        firstHidden = Math.min(firstHidden, edit.position());
+        first = first == null ? new View.Hidden(edit.position(), edit.seqNo()) : first;
         if (edit.current() instanceof Undo.Place(Object lineage, int slot)) {
           slots.of(lineage).remove(slot);
         }
@@ -154,7 +159,7 @@ final class WantedShares {
         }
       }
     }
-    return firstHidden;
+    return first;
   }
 
   /** The shown slots, of which it copies only the sets that are to change. */
@@ -162,7 +167,12 @@ final class WantedShares {
     private final Map<Object, ShownSegment> copies = new LinkedHashMap<>();
 
     Slots of(Object lineage) {
-      return copies.computeIfAbsent(lineage, this::copy).slots();
+      ShownSegment copy = copies.get(lineage);
+      if (copy == null) {
+        copy = copy(lineage);
+        copies.put(lineage, copy);
+      }
+      return copy.slots();
     }
 
     private ShownSegment copy(Object lineage) {

@@ -8,7 +8,8 @@
  *
  * <p>A <em>snapshot</em> is the index as it was between two changes. A <em>view</em> is some shares
  * of a snapshot, as of one map version. A group's <em>floor</em> is the oldest placement generation
- * that a snapshot can answer.
+ * that a snapshot can answer. A view may be opened at a <em>cut</em>, and then leaves out the edits
+ * after that position of each log, as far as {@code RecentEdits} has notes of them.
  *
  * <p>The packages below this one are, from the bottom up: {@code segment}, the form that searches
  * read; {@code delta} and {@code base}, its two kinds; {@code shelf}, which folds one into the

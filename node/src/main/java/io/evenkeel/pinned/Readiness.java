@@ -10,10 +10,10 @@ import io.evenkeel.store.GroupState;
 import io.evenkeel.store.RecordStore;
 
 /**
- * Keeps a search index that has yet to reach a view's start from answering for it. The start can
- * have an edit that is not acknowledged, so other searches need not show it yet. But a page would
- * take the version before for an untouched one, and a later page would show the listing again.
- * Thread-safe.
+ * Keeps a search index that has yet to reach a view's start, or whose cut has, from answering for
+ * it. The start can have an edit that is not acknowledged, so other searches need not show it yet.
+ * But a page would take the version before for an untouched one, and a later page would show the
+ * listing again. Thread-safe.
  */
 final class Readiness {
   private record Boundary(int group, long indexId, long seqNo) {}
@@ -47,7 +47,8 @@ final class Readiness {
       if (stored == null
           || next < boundary.seqNo
           || indexes.reached(edition, each)
-              < positions.asMap().merge(boundary, stored.applied().position(), Math::min)) {
+              < positions.asMap().merge(boundary, stored.applied().position(), Math::min)
+          || each.hidesBefore(boundary.seqNo)) {
         behind = each.group();
       }
       written |= next > Math.min(ofGroup, ofCopy);

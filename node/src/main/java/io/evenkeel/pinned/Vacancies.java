@@ -136,7 +136,7 @@ final class Vacancies {
   private static long shownOf(PinnedReader copy, int group, List<View.Progress> progress) {
     long shown = -1;
     for (View.Progress each : progress) {
-      shown = each.group() == group && each.copy() == copy.group() ? each.position() : shown;
+      shown = each.group() == group && each.copy() == copy.group() ? each.wholeTo() : shown;
     }
     if (copy.position() < shown) {
       throw ViewErrors.unavailable(group); // It has just been replaced by an older one.

@@ -1,15 +1,24 @@
 package io.evenkeel.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.value.VectorSpace;
 import io.evenkeel.store.Cut;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,10 +30,29 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view at a cut is held to an index of the versions that it should show. */
 class HiddenEditsTest extends OneIndexedServer {
   private static final int MOST_GROUPS = 8;
+
+  private static final String MAPPINGS =
+      Sample.MAPPINGS.replace(
+          "\"title\":",
+          """
+          "v": {"type": "knn_vector", "dimension": 2},
+          "sites": {"type": "nested", "properties": {"town": {"type": "keyword"}}}, "title":
+          """);
+
+  private static final String BY_SITES =
+      """
+      {"query": {"nested": {"path": "sites", "query": {"term": {"sites.town": "k0"}}}},
+       "aggs": {"sites": {"nested": {"path": "sites"}, "aggs": {"towns": {
+         "terms": {"field": "sites.town"}, "aggs": {"jobs": {"reverse_nested": {}}}}}}}}
+      """;
+
+  private static final Plan NEAREST =
+      Plan.of(new Node.Near("v", new float[] {0.5f, 0.5f}, VectorSpace.L2, 1), 300);
 
   private record Edit(long position, Listing replaced) {}
 
@@ -34,31 +62,34 @@ class HiddenEditsTest extends OneIndexedServer {
   /** For each group, a position after which the index has no excuse for showing an edit. */
   private final long[] excused = new long[MOST_GROUPS];
 
+  private final long[] foldedAt = new long[MOST_GROUPS];
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)
   void showsEachListingOnceAsItWasAtTheCut(long seed) {
     var random = new Random(seed);
     var plans = new RandomPlans(random).withEveryKindOfQuery();
+    server = new IndexedServer(folder, MAPPINGS);
     start();
     for (int i = 0; i < FOLDED; i++) {
-      put("id" + i, Sample.random(random).json(), i % 3);
+      put("id" + i, richSource(random), i % 3);
     }
-    server.fold();
-    for (int round = 1; round <= 30; round++) {
-      for (int left = round % 15 == 0 ? 900 : random.nextInt(40); left > 0; left--) {
+    fold();
+    for (int round = 1; round <= 20; round++) {
+      for (int left = round % 8 == 0 ? 900 : random.nextInt(40); left > 0; left--) {
         String id = "id" + random.nextInt(random.nextBoolean() ? 40 : FOLDED + 500);
-        put(id, random.nextInt(4) == 0 ? null : Sample.random(random).json(), random.nextInt(3));
+        put(id, random.nextInt(4) == 0 ? null : richSource(random), random.nextInt(3));
       }
       ClusterMap before = server.current();
       int group = random.nextInt(before.groups().size());
-      if (round % 15 == 0) {
-        server.fold();
-      } else if (round % 20 == 7) {
+      if (round % 8 == 0) {
+        fold();
+      } else if (round % 12 == 7) {
         split();
       } else if (round % 3 == 0) {
         moveSome(group, random);
-      } else if (round % 4 == 0) {
-        settle(group, Math.max(settled.get(group), server.position(group) - random.nextInt(20)));
+      } else if (round % 2 == 0) {
+        settle(group, server.position(group) - random.nextInt(20));
       }
       server.refresh();
       for (ClusterMap asOf : List.of(before, server.current())) {
@@ -67,7 +98,11 @@ class HiddenEditsTest extends OneIndexedServer {
           cuts[each] = server.position(each) - random.nextInt(1 << random.nextInt(10));
         }
         List<Integer> owners = IndexedServer.SERVERS.subList(random.nextInt(2), 2 + round % 2);
-        assertShows(asOf, owners, each -> cuts[each], Sample.some(3, plans::plan));
+        assertShows(
+            asOf,
+            owners,
+            each -> cuts[each],
+            List.of(plans.plan(), plans.plan(), parse(BY_SITES), NEAREST));
       }
     }
   }
@@ -104,7 +139,26 @@ class HiddenEditsTest extends OneIndexedServer {
     try (View view = open(server.current(), everything(), _ -> 1)) {
       assertThat(versions(view)).containsExactly(List.of("a", 2L, 0));
       assertThat(view.shown(group, group)).isEqualTo(2);
-      assertThat(view.progress()).contains(new View.Progress(group, group, 2));
+      assertThat(view.progress())
+          .contains(new View.Progress(group, group, 3, new View.Hidden(3, 3)));
+    }
+  }
+
+  @Test
+  void anIndexThatIsCreatedLaterHidesEditsToo() {
+    start();
+    server.addIndex(IndexedServer.indexInfo(2, Sample.MAPPINGS));
+    IndexedServer.await(
+        () -> {
+          server.skip(Duration.ofSeconds(1));
+          return server.allSearchable();
+        });
+    put("a", source("nurse"), 0);
+    put("a", null, 0);
+    server.refresh();
+
+    try (View view = open(server.current(), everything(), _ -> 1)) {
+      assertThat(versions(view)).containsExactly(List.of("a", 1L, 0));
     }
   }
 
@@ -126,8 +180,9 @@ class HiddenEditsTest extends OneIndexedServer {
     }
   }
 
-  @Test
-  void aSegmentThatOnlyNotesHoldGoesOnceTheyAreSettledWithNoMoreWrites() {
+  @ParameterizedTest(name = "they are settled: {0}")
+  @ValueSource(booleans = {true, false})
+  void aSegmentThatOnlyNotesHoldGoesWithNoMoreWrites(boolean settles) {
     start();
     writeMany(FOLDED, "nurse");
     server.fold();
@@ -139,9 +194,17 @@ class HiddenEditsTest extends OneIndexedServer {
       spent = view.segments().stream().map(ShownSegment::segment).toList();
     }
 
-    IntStream.range(0, IndexedServer.GROUPS).forEach(each -> settle(each, server.position(each)));
+    if (settles) {
+      IntStream.range(0, IndexedServer.GROUPS).forEach(each -> settle(each, server.position(each)));
+    }
 
-    IndexedServer.await(() -> spent.stream().allMatch(HiddenEditsTest::isClosed));
+    IndexedServer.await(
+        () -> {
+          if (!settles) {
+            server.skip(RecentEdits.LONGEST_SPENT);
+          }
+          return spent.stream().allMatch(HiddenEditsTest::isClosed);
+        });
   }
 
   private static boolean isClosed(Segment base) {
@@ -157,6 +220,32 @@ class HiddenEditsTest extends OneIndexedServer {
   private void start() {
     server.start().indexes().keepReplacedAfter(settled::get);
     server.refresh();
+    server.stopClock();
+  }
+
+  /** It skips time, so it first settles the edits for which the last fold's sources are kept. */
+  private void fold() {
+    for (int group = 0; group < MOST_GROUPS; group++) {
+      settle(group, foldedAt[group]);
+      foldedAt[group] = server.position(group);
+    }
+    server.fold();
+  }
+
+  private static byte[] richSource(Random random) {
+    ObjectNode json = StrictJson.object(Sample.random(random).json(), "test");
+    json.putArray("v").add(random.nextFloat()).add(random.nextFloat());
+    ArrayNode sites = json.putArray("sites");
+    for (int left = random.nextInt(3); left > 0; left--) {
+      sites.addObject().put("town", Sample.keyword(random));
+    }
+    return json.toString().getBytes(UTF_8);
+  }
+
+  private Plan parse(String search) {
+    return new SearchParser("jobs", server.schema(), new NoStatistics(), 0)
+        .search(search.getBytes(UTF_8), Map.of())
+        .plan();
   }
 
   private void put(String id, byte[] source, int ownerIfNew) {
@@ -170,7 +259,7 @@ class HiddenEditsTest extends OneIndexedServer {
   }
 
   private void settle(int group, long position) {
-    settled.set(group, position);
+    settled.accumulateAndGet(group, position, Math::max);
     excused[group] = Math.max(excused[group], position);
   }
 

@@ -37,6 +37,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -55,6 +56,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   private final long[] positions = new long[8 * GROUPS];
   private volatile ClusterMap map;
   private volatile long skippedNanos;
+  private volatile LongSupplier machineClock = System::nanoTime;
   private Consumer<ClusterMap> mapListener = _ -> {};
   private long backlogLimitBytes = 1 << 26;
   private ServerIndexes index;
@@ -109,7 +111,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
                 this,
                 this,
                 new Backlog.Room(backlogLimitBytes),
-                () -> System.nanoTime() + skippedNanos,
+                () -> machineClock.getAsLong() + skippedNanos,
                 new Headroom(),
                 new AtomicLong(System.nanoTime() - Duration.ofDays(1).toNanos()),
                 new MemoryGauge()));
@@ -289,6 +291,12 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   private void publish(ClusterMap newer) {
     map = newer;
     mapListener.accept(newer);
+  }
+
+  /** From now on, the index's clock moves only when it is told to. */
+  void stopClock() {
+    long now = System.nanoTime();
+    machineClock = () -> now;
   }
 
   /** Moves the index's clock forward. */

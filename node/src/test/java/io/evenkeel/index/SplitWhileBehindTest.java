@@ -82,6 +82,22 @@ class SplitWhileBehindTest {
     assertAgrees();
   }
 
+  /** Each half has a cut of its own, and the whole cannot go by both. */
+  @Test
+  void theWholeLeavesNoEditOutOnceTheStoreHasSplit() throws IOException {
+    follower.recent().keepAfter(_ -> 0);
+    applyAll();
+    long position = store.position(0);
+
+    backlog.split(new Backlog.Split(0, 0, CHILD), 0);
+
+    try (View view = view(_ -> 0)) {
+      assertThat(view.shown(0, 0)).isEqualTo(position);
+      assertThat(view.shown(CHILD, CHILD)).isEqualTo(position);
+      assertAgrees(view);
+    }
+  }
+
   private void write(int number, String title) {
     String id = "id" + number;
     Listing before = store.listing(id);
@@ -103,19 +119,27 @@ class SplitWhileBehindTest {
   }
 
   private View view() {
+    return view(Cut.NONE);
+  }
+
+  private View view(Cut cut) {
     List<Share> shares =
         IntStream.range(0, 6).mapToObj(i -> new Share(i / 3 * CHILD, i % 3)).toList();
     Snapshot snapshot = follower.snapshot();
-    return new View(snapshot, snapshot.scope(store.current(), shares, Cut.NONE, backlog), () -> {});
+    return new View(snapshot, snapshot.scope(store.current(), shares, cut, backlog), () -> {});
   }
 
   private void assertAgrees() {
     try (View view = view()) {
-      assertThat(view.refused()).isEmpty();
-      assertThat(IndexedServer.search(view, OneIndexedServer.ALL).hits())
-          .extracting(hit -> List.of(hit.id(), hit.seqNo()))
-          .containsExactlyInAnyOrderElementsOf(
-              store.live().stream().map(each -> List.of(each.id(), each.seqNo())).toList());
+      assertAgrees(view);
     }
+  }
+
+  private void assertAgrees(View view) {
+    assertThat(view.refused()).isEmpty();
+    assertThat(IndexedServer.search(view, OneIndexedServer.ALL).hits())
+        .extracting(hit -> List.of(hit.id(), hit.seqNo()))
+        .containsExactlyInAnyOrderElementsOf(
+            store.live().stream().map(each -> List.of(each.id(), each.seqNo())).toList());
   }
 }
