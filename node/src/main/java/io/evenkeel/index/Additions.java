@@ -18,6 +18,9 @@ final class Additions {
   private static final int MOST_LISTINGS = 256;
   private static final int MOST_BYTES = 1 << 20;
 
+  /** Below this, waking another core and filling its caches costs more than it saves. */
+  private static final int WORTH_HELP_BYTES = 64 << 10;
+
   private record Addition(int range, Listing listing, long firstSeqNo, byte[] shipped) {}
 
   private final LocalIndex index;
@@ -57,7 +60,13 @@ final class Additions {
 
   void flush() throws IOException {
     if (!idHashes.isEmpty()) {
-      Parallel.forEach(byShelf.values(), this::addAll);
+      if (bytes >= WORTH_HELP_BYTES) {
+        Parallel.forEach(byShelf.values(), this::addAll);
+      } else {
+        for (List<Addition> ofOneShelf : byShelf.values()) {
+          addAll(ofOneShelf);
+        }
+      }
       byShelf.clear();
       idHashes.clear();
       bytes = 0;
