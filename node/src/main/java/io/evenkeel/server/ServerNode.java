@@ -32,6 +32,7 @@ import io.evenkeel.snapshot.blob.Storage;
 import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
+import io.evenkeel.store.SyncBeat;
 import io.evenkeel.vitals.DiskReport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -254,9 +255,11 @@ public final class ServerNode implements AutoCloseable {
     if (closed) {
       return;
     }
+    var threads = new SystemThreads();
+    store.syncOn(new SyncBeat(threads.idlePart(), InstantSource.system()));
     var host =
         new ServerWiring.Host(
-            new SystemThreads(),
+            threads,
             loop,
             network,
             calls,

@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DurableFiles;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,11 @@ public interface Disk extends AutoCloseable {
    * @param done runs on some thread
    */
   void submit(Supplier<List<Step>> batch, boolean sync, Runnable done);
+
+  /** As {@link #submit} with a sync, which may wait that long for other batches to share it. */
+  default void syncWithin(Duration wait, Supplier<List<Step>> batch, Runnable whenDurable) {
+    submit(batch, true, whenDurable);
+  }
 
   default void write(List<Step> batch, Runnable whenVisible) {
     submit(() -> batch, false, whenVisible);

@@ -330,9 +330,9 @@ public final class GroupLog {
     int truncationsThen = truncations;
     store
         .disk()
-        .submit(
+        .syncWithin(
+            store.beat.waitOf(entry, lastTakenNanos),
             () -> batchFor(entry, row.get(), replaces, keeping),
-            true,
             onLoop(() -> synced(position, truncationsThen)));
   }
 

@@ -10,6 +10,8 @@ import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,6 +64,9 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   final DictionaryTrainer trainer = new DictionaryTrainer(this);
   final Compressor compressor;
+
+  /** It never beats until {@link #syncOn} gives one that knows the machine. */
+  volatile SyncBeat beat = new SyncBeat(() -> Double.NaN, InstantSource.fixed(Instant.EPOCH));
 
   private final String clusterId;
   private final AtomicBoolean stampedNewest = new AtomicBoolean();
@@ -153,6 +158,11 @@ public final class RecordStore implements RecordReader, AutoCloseable {
         || format == PLAIN_FORMAT
         || Migration.COMPATIBLE.contains(format)
         || Migration.isDue(format);
+  }
+
+  /** Lets log entries wait for their syncs as that says. */
+  public void syncOn(SyncBeat newBeat) {
+    beat = newBeat;
   }
 
   /** Begins to compress sources, once the level shows that no earlier release will open this. */

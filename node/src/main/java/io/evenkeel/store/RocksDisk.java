@@ -87,7 +87,7 @@ public final class RocksDisk implements Disk {
     janitor = new RocksJanitor(db, tables, folder, reserves, room, this::failed, this::readFailed);
     writer = new RocksWriter(db, tables, mark, janitor, room, this::failed);
     // Opening has synced all that it replayed. An empty write brings the mark up to that.
-    writer.add(List::of, true, () -> {});
+    writer.add(List::of, true, Duration.ZERO, () -> {});
     try {
       folder.noteManifest(db, mark);
     } catch (IOException | RocksDBException e) {
@@ -135,7 +135,12 @@ public final class RocksDisk implements Disk {
 
   @Override
   public void submit(Supplier<List<Step>> batch, boolean sync, Runnable done) {
-    writer.add(batch, sync, done);
+    writer.add(batch, sync, Duration.ZERO, done);
+  }
+
+  @Override
+  public void syncWithin(Duration wait, Supplier<List<Step>> batch, Runnable whenDurable) {
+    writer.add(batch, true, wait, whenDurable);
   }
 
   @Override

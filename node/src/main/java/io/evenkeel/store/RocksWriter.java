@@ -11,6 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -21,9 +22,21 @@ import org.rocksdb.WriteOptions;
  * all that is waiting, so one fsync serves every group and a batch that needs no sync never waits
  * for one. On a quiet server the thread that wrote a batch syncs it too, which saves waking
  * another.
+ *
+ * <p>A batch that may wait is <em>held</em> until it is due. A later one that may not wait has it
+ * written, to keep their order, but does not have it synced.
  */
 final class RocksWriter implements AutoCloseable {
-  private record Job(Supplier<List<Disk.Step>> steps, boolean sync, Runnable done) {}
+  private record Job(Supplier<List<Disk.Step>> steps, boolean sync, long dueNanos, Runnable done) {
+    boolean isHeld(long nowNanos) {
+      return dueNanos - nowNanos > 0;
+    }
+
+    /** What is left to do once it is written. */
+    Job written() {
+      return new Job(List::of, sync, dueNanos, done);
+    }
+  }
 
   private static final long BATCH_BYTES = 256 << 10;
 
@@ -36,6 +49,9 @@ final class RocksWriter implements AutoCloseable {
 
   /** A client that sends each write as soon as the last is answered leaves no such gap. */
   private static final long LULL_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Jobs that are meant for the same moment are due up to so far apart. */
+  private static final long SLACK_NANOS = Duration.ofMillis(1).toNanos();
 
   private final RocksDB db;
   private final RocksTables tables;
@@ -59,6 +75,11 @@ final class RocksWriter implements AutoCloseable {
   private boolean failed;
   private long syncedNanos = System.nanoTime();
 
+  /** The thread that is asleep until {@link #wakeNanos}, since all that waits is held. */
+  private @Nullable Thread holder;
+
+  private long wakeNanos;
+
   // Kept between writes, so that its memory is neither mapped anew nor out of the CPU's cache.
   private WriteBatch batch = new WriteBatch();
 
@@ -77,34 +98,46 @@ final class RocksWriter implements AutoCloseable {
     this.onFailure = onFailure;
   }
 
-  void add(Supplier<List<Disk.Step>> steps, boolean sync, Runnable done) {
+  void add(Supplier<List<Disk.Step>> steps, boolean sync, Duration wait, Runnable done) {
     // The thread is woken outside the lock, or it would at once go to sleep on that.
-    if (queue(new Job(steps, sync, done))) {
-      Burst.wake(() -> threads.execute(this::writeAll));
+    Runnable wakeUp = queue(new Job(steps, sync, System.nanoTime() + wait.toNanos(), done));
+    if (wakeUp != null) {
+      Burst.wake(wakeUp);
     }
   }
 
-  /** Says whether the caller must find a thread to write. */
-  private synchronized boolean queue(Job job) {
+  /** Returns what the caller must run, if anything, for a thread to write it in time. */
+  private synchronized @Nullable Runnable queue(Job job) {
     if (closed || failed) {
-      return false;
+      return null;
     }
     toWrite.add(job);
-    boolean starts = !writing;
-    writing = true;
-    return starts;
+    if (!writing) {
+      writing = true;
+      return () -> threads.execute(this::writeAll);
+    }
+    Thread asleep = holder;
+    if (asleep == null || wakeNanos - job.dueNanos <= SLACK_NANOS) {
+      return null;
+    }
+    holder = null;
+    return () -> LockSupport.unpark(asleep);
   }
 
   private void writeAll() {
     if (endsLull()) {
       LockSupport.parkNanos(COMMIT_DELAY_NANOS);
     }
+    awaitDue();
     boolean owesSync = false;
     for (List<Job> jobs = takeToWrite(); !jobs.isEmpty(); jobs = takeToWrite()) {
       if (owesSync) {
         threads.execute(this::syncAll);
       }
       owesSync = write(jobs) && passOn(jobs);
+      if (!owesSync) {
+        awaitDue();
+      }
     }
     if (owesSync) {
       syncAll();
@@ -112,10 +145,30 @@ final class RocksWriter implements AutoCloseable {
   }
 
   private synchronized boolean endsLull() {
+    long now = System.nanoTime();
     return toWrite.getFirst().sync
+        && !toWrite.getFirst().isHeld(now)
         && !syncing
         && !closed
-        && System.nanoTime() - syncedNanos >= LULL_NANOS;
+        && now - syncedNanos >= LULL_NANOS;
+  }
+
+  private void awaitDue() {
+    for (long nanos = holdNanos(); nanos > 0; nanos = holdNanos()) {
+      LockSupport.parkNanos(nanos);
+    }
+  }
+
+  /** How long the caller is to sleep, which is until the first waiting job is due. */
+  private synchronized long holdNanos() {
+    long now = System.nanoTime();
+    long nanos = toWrite.isEmpty() ? 0 : Long.MAX_VALUE;
+    for (int i = 0; i < toWrite.size() && nanos > 0; i++) {
+      nanos = Math.min(nanos, toWrite.get(i).dueNanos - now);
+    }
+    holder = nanos > 0 ? Thread.currentThread() : null;
+    wakeNanos = now + nanos;
+    return nanos;
   }
 
   /** Taking nothing ends the caller's duty. */
@@ -136,12 +189,24 @@ final class RocksWriter implements AutoCloseable {
     return jobs;
   }
 
-  /** Queues the written jobs that need a sync, and says whether the caller must see to it. */
+  /**
+   * Queues the written jobs that need a sync, and says whether the caller must see to it. If all of
+   * them are held, they go back to the head of those that wait.
+   */
   private synchronized boolean passOn(List<Job> jobs) {
+    long now = System.nanoTime();
+    List<Job> written = new ArrayList<>();
+    boolean held = true;
     for (Job job : jobs) {
       if (job.sync) {
-        toSync.add(job);
+        written.add(job.written());
+        held &= job.isHeld(now);
       }
+    }
+    if (held) {
+      toWrite.addAll(0, written);
+    } else {
+      toSync.addAll(written);
     }
     boolean starts = !syncing && !toSync.isEmpty();
     syncing |= starts;
@@ -238,7 +303,7 @@ final class RocksWriter implements AutoCloseable {
   @Override
   public void close() {
     synchronized (this) {
-      add(List::of, true, () -> {});
+      add(List::of, true, Duration.ZERO, () -> {});
       closed = true;
       endIfIdle();
     }
