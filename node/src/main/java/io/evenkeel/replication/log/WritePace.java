@@ -41,7 +41,10 @@ final class WritePace {
   private static final long MOST_BYTES = 512 << 10;
 
   /** How long nothing is held after holding was of no use. */
-  private static final long REST_NANOS = Timing.SECOND;
+  private static final long REST_NANOS = 4 * Timing.SECOND;
+
+  /** Bulks that come at random seldom wait alone for so many beats in a row. */
+  private static final int MOST_LONE_BEATS = 3;
 
   /** A part that has been read for, and can be tried. */
   interface Ready {
@@ -68,6 +71,8 @@ final class WritePace {
 
   /** How many attempts have waited for the next beat. */
   private int attempts;
+
+  private int loneBeats;
 
   WritePace(Loop loop, Supplier<@Nullable Integer> idlePercent) {
     this.loop = loop;
@@ -133,7 +138,8 @@ final class WritePace {
 
   /** A client that sends a bulk only once its last is answered would wait for nothing. */
   private void timeIsUp() {
-    if (attempts == 1) {
+    loneBeats = attempts == 1 ? loneBeats + 1 : 0;
+    if (loneBeats >= MOST_LONE_BEATS) {
       rest();
     }
     beat();
