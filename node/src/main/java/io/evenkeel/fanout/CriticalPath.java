@@ -74,6 +74,11 @@ public record CriticalPath(
         batching + nanos / 1000, beforeSpare, beforeCover, travel, queue, searching, core, server);
   }
 
+  CriticalPath afterWaitingForEdits(long nanos) {
+    return new CriticalPath(
+        batching, beforeSpare, beforeCover, travel, queue, searching, core, server + nanos / 1000);
+  }
+
   /** In the order of {@link #PARTS}. */
   long[] parts() {
     return new long[] {batching, beforeSpare, beforeCover, travel, queue, searching, core, server};

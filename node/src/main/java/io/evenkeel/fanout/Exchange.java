@@ -8,6 +8,7 @@ import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.query.result.AnswerMerger;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.PeerGlossary;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.CallException;
 import io.evenkeel.runtime.FailureDetector;
@@ -25,6 +26,9 @@ final class Exchange {
 
   /** As {@link Stage#TRAVEL}, once there is a reply. */
   long travelNanos;
+
+  /** From when its reply may be shown. */
+  long dueNanos;
 
   private final Gather gather;
   private final Peers peers;
@@ -185,6 +189,7 @@ final class Exchange {
   void accept(Reply got, Kind kind) {
     peers.loop.requireInLoop();
     reply = got;
+    dueNanos = peers.loop.nowNanos() + Timing.promise(got.earlyNanos());
     gather.lastPeer = to;
     gather.path =
         CriticalPath.of(got, kind == Kind.RELAY, leftAtNanos - gather.leftAtNanos, travelNanos);

@@ -12,6 +12,7 @@ import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.HedgePolicy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -311,11 +312,16 @@ final class Gather {
     peers.loop.requireInLoop();
     long endedNanos = peers.loop.nowNanos();
     peers.times.took(Stage.LAST, endedNanos - leftAtNanos);
-    peers.times.ended(wholePath());
     List<Exchange> counted = new ArrayList<>();
     List<Share> leftOut = new ArrayList<>();
     ranges.forEach(range -> range.collect(counted, leftOut));
     root.collect(counted, leftOut);
+    long earlyNanos = 0;
+    for (Exchange each : counted) {
+      earlyNanos = Math.max(earlyNanos, each.dueNanos - endedNanos);
+    }
+    path = path.afterWaitingForEdits(earlyNanos);
+    peers.times.ended(wholePath());
     if (metFullQueue && !outdated && !leftOut.isEmpty()) {
       refuse(FrameQueue.full());
       return;
@@ -338,7 +344,13 @@ final class Gather {
       }
     }
     PackedAnswers merged = peers.glossaries.merger.merge(inputs, batch.mostHits());
-    answer(merged, leftOut, new Coverage(List.copyOf(missing), outdated, redefinedBy, slowest));
+    var coverage = new Coverage(List.copyOf(missing), outdated, redefinedBy, slowest);
+    long leftNanos = endedNanos + earlyNanos - peers.loop.nowNanos();
+    if (leftNanos > 0) {
+      peers.loop.schedule(Duration.ofNanos(leftNanos), () -> answer(merged, leftOut, coverage));
+    } else {
+      answer(merged, leftOut, coverage);
+    }
     long mergeNanos = peers.loop.nowNanos() - endedNanos;
     peers.times.took(Stage.MERGE, mergeNanos);
     // Covers make a merge longer on any machine.

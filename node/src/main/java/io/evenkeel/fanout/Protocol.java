@@ -2,6 +2,7 @@ package io.evenkeel.fanout;
 
 import io.evenkeel.index.Share;
 import io.evenkeel.query.result.Glossary;
+import io.evenkeel.replication.TimedEdits;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.wire.Since;
@@ -67,6 +68,7 @@ final class Protocol {
    * @param queueFull whether it is a refusal from a node whose queue has no room
    * @param lagging the groups that a server refused only for {@linkplain Lagging lagging}
    * @param path that of the answers, as far as the answering node knows it
+   * @param earlyNanos for how long the answers may not be shown, since they have edits that are not due
    */
   record Reply(
       byte[] answers,
@@ -79,8 +81,10 @@ final class Protocol {
       long heldNanos,
       boolean queueFull,
       @Since(16) List<Integer> lagging,
-      @Since(17) @Nullable CriticalPath path) {
+      @Since(17) @Nullable CriticalPath path,
+ @Since(TimedEdits.LEVEL) Long earlyNanos) {
     Reply {
+      earlyNanos = Objects.requireNonNullElse(earlyNanos, 0L);
       lagging = Objects.requireNonNullElse(lagging, List.of());
     }
 
@@ -91,7 +95,8 @@ final class Protocol {
         List<Share> leftOut,
         Coverage coverage,
         long newestMap,
-        @Nullable CriticalPath path) {
+        @Nullable CriticalPath path,
+        long earlyNanos) {
       this(
           answers,
           glossary,
@@ -103,7 +108,7 @@ final class Protocol {
           0,
           false,
           List.of(),
-          path);
+          path, earlyNanos);
     }
 
     static Reply refusal(boolean outdated, long newestMap) {
@@ -113,31 +118,30 @@ final class Protocol {
           List.of(),
           new Coverage(List.of(), outdated, 0, -1),
           newestMap,
-          null);
+          null, 0);
     }
 
     Reply with(Load newest, long nanos) {
       return new Reply(
           answers, glossary, leftOut, coverage, newestMap, outlook, newest, nanos, queueFull,
-          lagging, path);
+          lagging, path, earlyNanos);
     }
 
     Reply withOutlook(Rota.@Nullable Outlook newest) {
       return new Reply(
           answers, glossary, leftOut, coverage, newestMap, newest, load, heldNanos, queueFull,
-          lagging, path);
+          lagging, path, earlyNanos);
     }
 
     Reply withQueueFull(boolean full) {
       return new Reply(
-          answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, full, lagging,
-          path);
+          answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, full, lagging, path, earlyNanos);
     }
 
     Reply withLagging(List<Integer> groups) {
       return new Reply(
           answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, queueFull,
-          groups, path);
+          groups, path, earlyNanos);
     }
 
     long bytes() {

@@ -30,8 +30,8 @@ final class RecentAnswers {
   private static final long KEPT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MOST_BYTES = 4 << 20;
 
-  /** What a frame was answered with, over the shares that were not refused. */
-  record Answered(List<Share> shares, PackedAnswers answers) {}
+  /** What a frame was answered with, over the shares that were not refused, and from when that may be shown. */
+  record Answered(List<Share> shares, PackedAnswers answers, long dueNanos) {}
 
   /** Where an answer to a job lies among an earlier frame's. */
   private record Slice(Answered in, int from, int to) {}
@@ -64,6 +64,15 @@ final class RecentAnswers {
     /** All the frame's answers, given those to the so many jobs that were {@link #lacking}. */
     PackedAnswers complete(PackedAnswers fresh, int count) {
       return byPlace.isEmpty() ? fresh : interleave(fresh, count + byPlace.size());
+    }
+
+    /** From when all the answers may be shown, if the fresh ones may from then. */
+    long dueNanos(long freshNanos) {
+      long nanos = freshNanos;
+      for (Slice slice : byPlace.values()) {
+        nanos = slice.in.dueNanos - nanos > 0 ? slice.in.dueNanos : nanos;
+      }
+      return nanos;
     }
 
     private PackedAnswers interleave(PackedAnswers fresh, int jobs) {

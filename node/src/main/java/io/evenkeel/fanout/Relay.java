@@ -130,7 +130,7 @@ public final class Relay {
             merged.leftOut(),
             merged.coverage(),
             mapWait.maps().current().version(),
-            merged.pathSince(arrivedNanos))
+            merged.pathSince(arrivedNanos), 0)
         .withOutlook(fanOut.outlook());
   }
 }

@@ -283,7 +283,7 @@ public final class ShareServer {
                     }
                     holds.putAll(uncleared);
                     loan.answered();
-                    return new Answered(searched, answers);
+                    return new Answered(searched, answers, visit.known.dueNanos(visit.pass.earlyNanos() + nowNanos()));
                   });
         };
     return completedFuture(loan)
@@ -351,7 +351,8 @@ public final class ShareServer {
         refused,
         new Coverage(List.of(), false, mapWait.redefinedBy(asOf), self),
         mapWait.maps().current().version(),
-        CriticalPath.onServer(times));
+        CriticalPath.onServer(times),
+ Math.max(0, answered.dueNanos() - nowNanos()));
   }
 
   /** A group's shares are all allowed or all refused. */

@@ -1,6 +1,9 @@
 package io.evenkeel.replication;
 
 import io.evenkeel.map.Replica;
+import io.evenkeel.replication.TimedEdits.Announcement;
+import io.evenkeel.replication.TimedEdits.Echo;
+import io.evenkeel.replication.TimedEdits.Owed;
 import io.evenkeel.replication.Trace.Sent;
 import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.runtime.Message;
@@ -67,9 +70,19 @@ public sealed interface PeerMessage extends Message {
   /**
    * Asks one run of a server how much of a group's log it knows to be committed. Only a copy of the
    * same depth knows of the same listings.
+   *
+   * @param owed a committed position whose timed edits it is to show from now on, or 0
    */
-  record AskCommit(int group, int depth, long toBoot)
-      implements PeerMessage, NodeRequest<KnownCommit> {}
+  record AskCommit(int group, int depth, long toBoot, @Since(TimedEdits.LEVEL) Long owed)
+      implements PeerMessage, NodeRequest<KnownCommit> {
+    public AskCommit {
+      owed = Objects.requireNonNullElse(owed, 0L);
+    }
+
+    public AskCommit(int group, int depth, long toBoot) {
+      this(group, depth, toBoot, 0L);
+    }
+  }
 
   /**
    * What a server knows that clients may have been shown.
@@ -78,8 +91,8 @@ public sealed interface PeerMessage extends Message {
    * @param promised the position up to which, as far as it knows, a read may have shown edits
    *     without waiting for every member
    */
-  record KnownCommit(@Nullable LogPoint point, long promised) {
-    public static final KnownCommit UNKNOWN = new KnownCommit(null, 0);
+  record KnownCommit(@Nullable LogPoint point, long promised, @Since(TimedEdits.LEVEL) @Nullable Owed owed) {
+    public static final KnownCommit UNKNOWN = new KnownCommit(null, 0, null);
   }
 
   /**
@@ -167,7 +180,8 @@ public sealed interface PeerMessage extends Message {
       boolean wantsAnswer,
       @Since(16) List<DeleteAge> deletes,
       @Since(Trace.LEVEL) @Nullable Sent traces,
-      @Since(17) Long covered)
+      @Since(17) Long covered,
+ @Since(TimedEdits.LEVEL) @Nullable Announcement announcement)
       implements GroupMessage {
     public Append {
       deletes = Objects.requireNonNullElse(deletes, List.of());
@@ -226,11 +240,12 @@ public sealed interface PeerMessage extends Message {
       long searchable,
       boolean fenced,
       boolean pledged,
-      long rollCall)
+      long rollCall,
+      @Since(TimedEdits.LEVEL) @Nullable Echo echo)
       implements GroupMessage {
-    public Progress withApplied(long position) {
+    public Progress with(long appliedPosition, @Nullable Echo newEcho) {
       return new Progress(
-          group, epoch, from, durable, position, released, searchable, fenced, pledged, rollCall);
+          group, epoch, from, durable, appliedPosition, released, searchable, fenced, pledged, rollCall, newEcho);
     }
   }
 

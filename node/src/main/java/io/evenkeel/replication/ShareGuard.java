@@ -10,6 +10,12 @@ public interface ShareGuard {
   CompletableFuture<Boolean> YES = CompletableFuture.completedFuture(true);
   CompletableFuture<Boolean> NO = CompletableFuture.completedFuture(false);
 
+  /** Completes with whether both verdicts are a yes. */
+  static CompletableFuture<Boolean> both(
+      CompletableFuture<Boolean> one, CompletableFuture<Boolean> other) {
+    return one.getNow(false) ? other : one.thenCombine(other, Boolean::logicalAnd);
+  }
+
   /**
    * Whether this server holds the group's lease, its index has every write acknowledged 2 seconds
    * ago, and the listings still tell who owned them at that map version. Ask before opening the

@@ -57,8 +57,17 @@ public final class Timing {
   /** How long a member holds a read of an edit that some index may lack. */
   public static final long LONGEST_HOLD = 4 * SECOND;
 
-  /** How long such a read waits for a silent member, once another has answered. */
+  /** How long a read of an untimed edit waits for a silent member, once another has answered. */
   public static final long UNHEARD = 50 * MILLI;
+
+  /** The same for a timed edit that no leader has announced. */
+  public static final long UNANNOUNCED = 500 * MILLI;
+
+  /** The furthest ahead that a leader promises that no edit is due. */
+  public static final long LONGEST_NOTICE = 250 * MILLI;
+
+  /** How long past an edit's due time a search waits for an index, if two others have it. */
+  public static final long INDEX_WAIT = 30 * MILLI;
 
   /** How long a member keeps a replaced version, for the searches that found it. */
   public static final long REPLACED_LIFE = 30 * SECOND;
@@ -151,6 +160,7 @@ public final class Timing {
     require(FAILOVER < WRITE_DEADLINE, "nor does a patient one");
     require(2 * QUIET_TICK.toNanos() < OWN_STALL, "a quiet server does not seem to have stalled");
     require(OWN_STALL + 2 * HEARTBEAT < SILENCE, "a stall that goes unnoticed evicts nobody");
+    require(promise(LONGEST_NOTICE) < UNANNOUNCED, "no promise outlasts a member that insists");
     require(2 * REASSURANCE < RESEND, "a write that waits for an index is not sent again");
     require(LONGEST_PARKING + 2 * TICK.toNanos() < RESEND, "nor is one that waits for balance");
     require(BALANCE_WAIT < WRITE_DEADLINE, "a write that waits in vain is refused, not unknown");

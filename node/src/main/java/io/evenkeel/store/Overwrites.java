@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The logged edits and deletes that some member's index may not show yet. An entry that is replaced
@@ -80,6 +81,12 @@ public final class Overwrites {
     return 0;
   }
 
+  /** The first entry after that position, if there is one. */
+  public @Nullable Logged firstAfter(long position) {
+    var entry = entries.higherEntry(position);
+    return entry == null ? null : entry.getValue();
+  }
+
   /** Notes that no index of this member answers searches from before that position. */
   public void indexed(long position) {
     entries.headMap(Math.min(position, cleared), true).clear();
@@ -104,16 +111,14 @@ public final class Overwrites {
   /** What must be cleared before the id is shown as of a position. It is 0 if nothing must. */
   public long awaited(long hash, long asOf) {
     Overwrite last = byHash.floor(new Overwrite(hash, asOf));
-    return unlessCleared(last != null && last.hash == hash ? last.position : 0);
-  }
-
-  /** The same for all that such entries overwrite. */
-  public long awaited(Predicate<Logged> test, long asOf) {
-    return unlessCleared(last(cleared, asOf, test));
-  }
-
-  private long unlessCleared(long known) {
-    long position = Math.max(known, unknownUpTo);
+    long position = Math.max(last != null && last.hash == hash ? last.position : 0, unknownUpTo);
     return position > cleared ? position : 0;
+  }
+
+  /** The same for all that such entries overwrite, after one position and up to another. */
+  public long awaited(long after, long upTo, Predicate<Logged> test) {
+    long from = Math.max(after, cleared);
+    long position = Math.max(last(from, upTo, test), Math.min(unknownUpTo, upTo));
+    return position > from ? position : 0;
   }
 }

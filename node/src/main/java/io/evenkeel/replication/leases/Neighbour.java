@@ -77,7 +77,8 @@ final class Neighbour {
   private final ArrayDeque<Grant> awaitingMap = new ArrayDeque<>();
   private @Nullable LeaseRequest theirRequest;
   private @Nullable LeaseRequest lastGranted;
-  private long arrivedNanos;
+  private @Nullable Long clockNanos;
+  private long readAtNanos;
   private long receivedNanos;
   private long resumedNanos;
 
@@ -101,8 +102,17 @@ final class Neighbour {
 
   /** A time that its clock has passed, if it has been heard. */
   @Nullable Long clockHasPassed(long nowNanos) {
-    long elapsed = nowNanos - arrivedNanos;
-    return theirRequest == null ? null : theirRequest.nanos() + elapsed - Timing.drift(elapsed);
+    long elapsed = nowNanos - readAtNanos;
+    return clockNanos == null ? null : clockNanos + elapsed - Timing.drift(elapsed);
+  }
+
+  /** Notes the time on a message that arrived then. The quickest message tells the most. */
+  void readClock(long nanos, long arrivedNanos) {
+    Long passed = clockHasPassed(arrivedNanos);
+    if (passed == null || nanos - passed > 0) {
+      clockNanos = nanos;
+      readAtNanos = arrivedNanos;
+    }
   }
 
   /** Notes that this server has just come out of a stall of that length. */
@@ -127,7 +137,7 @@ final class Neighbour {
     if (theirRequest == null || beat.asked().nanos() - theirRequest.nanos() >= 0) {
       theirRequest = beat.asked();
       receivedNanos = nowNanos;
-      this.arrivedNanos = arrivedNanos;
+      readClock(beat.asked().nanos(), arrivedNanos);
       health = beat.health();
       stuckSinceNanos = stuck ? stuckSinceNanos : nowNanos;
       stuck = beat.stuck();

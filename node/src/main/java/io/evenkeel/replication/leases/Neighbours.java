@@ -319,6 +319,15 @@ public final class Neighbours {
     return peer == null ? null : peer.clockHasPassed(clock.nowNanos());
   }
 
+  /** Notes the time on a message that has just come, and gives {@link #clockHasPassed}. */
+  public long readClock(Replica replica, long nanos) {
+    Neighbour peer = peers.get(replica);
+    if (peer != null) {
+      peer.readClock(nanos, clock.nowNanos());
+    }
+    return Objects.requireNonNullElse(clockHasPassed(replica), nanos);
+  }
+
   /** How many neighbours have answered one of the last few heartbeats. */
   public int heard() {
     long now = clock.nowNanos();

@@ -26,6 +26,8 @@ public final class Follower {
   private @Nullable Progress reported;
   private boolean wantsSearchable;
   private long rollCall;
+  private long reportedStep;
+  private @Nullable Replica leader;
 
   public Follower(Member member, Trail trail) {
     this.trail = trail;
@@ -72,6 +74,10 @@ public final class Follower {
 
   private void accept(Append append, List<LiveEntry> entries, long after) {
     GroupLog log = member.log();
+    leader = append.from();
+    if (append.announcement() != null) {
+      member.timetable().hear(leader, append.announcement());
+    }
     for (LiveEntry live : entries) {
       Entry entry = live.entry();
       long position = entry.position();
@@ -91,6 +97,9 @@ public final class Follower {
     member.witnesses().learn(Math.min(append.committed(), matched));
     member.clearance().clear(Math.min(append.cleared(), matched));
     member.releases().covered(append.covered());
+    if (member.timetable().known() > reportedStep) {
+      member.releases().update(log.applied());
+    }
     member.apply();
     consider(append.pledge());
     wantsSearchable = append.wantsSearchable();
@@ -149,7 +158,7 @@ public final class Follower {
   }
 
   private void report(boolean mayWait) {
-    if (matched < 0) {
+    if (matched < 0 || leader == null) {
       return;
     }
     var progress =
@@ -163,11 +172,16 @@ public final class Follower {
             wantsSearchable ? searchable() : IndexProgress.NOT_READY,
             member.fence.holds(),
             member.pledge() != null,
-            rollCall);
+            rollCall,
+            null);
+    long step = member.timetable().known();
     if (reported == null
-        || !reported.equals(mayWait ? progress.withApplied(reported.applied()) : progress)) {
+        || step > reportedStep
+        || !reported.equals(mayWait ? progress.with(reported.applied(), null) : progress)) {
       reported = progress;
-      member.host.send(member.group().leader(), progress);
+      reportedStep = step;
+      member.host.send(
+          leader.server(), progress.with(progress.applied(), member.timetable().echo(leader)));
     }
   }
 }

@@ -7,11 +7,14 @@ import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Mismatch;
 import io.evenkeel.replication.PeerMessage.Pledge;
 import io.evenkeel.replication.PeerMessage.Progress;
+import io.evenkeel.replication.TimedEdits.Announcement;
+import io.evenkeel.replication.TimedEdits.Echo;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.catchup.CopyBudget;
 import io.evenkeel.replication.catchup.CopySender;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.Notices;
 import io.evenkeel.replication.member.StallWatch;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.IndexProgress;
@@ -66,6 +69,13 @@ final class FollowerLink {
   long searchable;
   boolean fenced;
   boolean pledged;
+  private @Nullable Echo echo;
+  private long echoedNanos;
+
+  /** The last step that it has been sent, and when it is next to be sent an announcement. */
+  long toldStep;
+
+  long renewNanos;
 
   FollowerLink(Leader leader, Replica replica, CopyBudget copies) {
     this.copies = copies;
@@ -89,6 +99,9 @@ final class FollowerLink {
     searchable = IndexProgress.NOT_READY;
     fenced = true;
     pledged = false;
+    echo = null;
+    toldStep = 0;
+    renewNanos = host.now();
     activeNanos = host.now() - PROBE;
   }
 
@@ -179,6 +192,7 @@ final class FollowerLink {
       entries.add(log.entry(++sent));
       bytes += entries.getLast().bytes();
     }
+    Announcement announcement = leader.announcer.announceTo(this);
     sentCommitted = log.committed();
     sentQuery = sentCall < rollCall ? member.deletes.lastNumber() : sentQuery;
     sentCall = rollCall;
@@ -204,7 +218,8 @@ final class FollowerLink {
                 ? member.deletes.ages(host.now(), knownQuery)
                 : List.of(),
             entries.isEmpty() ? null : leader.tracesFor(replica, previous.position(), sent),
-            leader.releasedWithout(replica)));
+            leader.releasedWithout(replica),
+ announcement));
   }
 
   void receive(GroupMessage message) {
@@ -232,6 +247,26 @@ final class FollowerLink {
     fenced &= progress.fenced();
     pledged |= progress.pledged();
     sent = Math.max(sent, durable);
+    Echo newer = progress.echo();
+    if (newer != null && (echo == null || newer.nanos() - echo.nanos() >= 0)) {
+      echo = newer;
+      echoedNanos = host.now();
+      leader.announcer.hear(this, newer);
+    }
+  }
+
+  /** A time on this server's clock after which the follower sent its last echo. */
+  @Nullable Long heardNanos() {
+    return echo == null ? null : echo.yourNanos();
+  }
+
+  long wantedNoticeNanos() {
+    return echo == null ? 0 : Notices.faded(echo.noticeNanos(), host.now() - echoedNanos);
+  }
+
+  /** Whether it has been sent a step, and not echoed it. */
+  boolean lacksStep() {
+    return toldStep > (echo == null ? 0 : echo.known());
   }
 
   private void goBack(Mismatch mismatch) {
@@ -299,6 +334,7 @@ final class FollowerLink {
     boolean unpledged = member.pledge() != null && !pledged;
     if ((unsynced
             || unreleased
+            || lacksStep()
             || fenced
             || unpledged
             || answeredCall < rollCall

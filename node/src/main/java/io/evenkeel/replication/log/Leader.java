@@ -69,6 +69,7 @@ public final class Leader implements Leading {
   final AbsentIndexes absent;
   final MissedIds missed;
   final LastWrites lastWrites;
+  final Announcer announcer;
   private final CopyBudget copies;
   private final Host host;
   private final GroupLog log;
@@ -118,6 +119,7 @@ public final class Leader implements Leading {
     member.deletes.assumeUntold(
         indexesThatMayHaveHadDeletes(),
         nanos -> new GroupTime(member.group().epoch(), groupTime(nanos)));
+    announcer = new Announcer(this);
     joins = new Joins(member);
     moves = new Moves(member, this);
     upkeep = new Upkeep(member, this, moves);
@@ -136,6 +138,7 @@ public final class Leader implements Leading {
     links.values().forEach(FollowerLink::beginEpoch);
     relink();
     joins.beginEpoch();
+    announcer.beginEpoch();
     append(marks(), List.of(), null);
     epochStart = log.last().position();
     cutoff = epochStart;
@@ -191,7 +194,12 @@ public final class Leader implements Leading {
 
   @Override
   public boolean followersCanSearch(long position) {
-    return needed.stream().allMatch(link -> link.searchable >= position);
+    return needed.stream().allMatch(link -> link.searchable >= position)
+ && log.overwrites().cleared() >= position;
+  }
+
+  List<FollowerLink> needed() {
+    return needed;
   }
 
   boolean writable() {
@@ -203,7 +211,7 @@ public final class Leader implements Leading {
    */
   public boolean busy() {
     for (FollowerLink link : needed) {
-      if (link.released < log.last().position() || link.answeredCall < rollCalls) {
+      if (link.released < log.last().position() || link.answeredCall < rollCalls || link.lacksStep()) {
         return true;
       }
     }
@@ -255,6 +263,7 @@ public final class Leader implements Leading {
   public void append(
       Marks marks, List<Edit> edits, @Nullable Receipt receipt, List<byte[]> analyses) {
     host.loop.requireInLoop();
+    announcer.beginIfSpoken();
     var point = new LogPoint(member.group().epoch(), log.last().position() + 1);
     long millis = host.history.date();
     var entry = new Entry(point, marks.withClock(clockNanos()), edits, receipt, millis);
@@ -316,6 +325,19 @@ public final class Leader implements Leading {
       released = link.replica.equals(slow) ? released : Math.min(released, link.released);
     }
     return Math.max(0, released);
+  }
+
+  /** What all members have released, or all but one of three or more. */
+  private long releasedByMost() {
+    long byOthers = releasedWithout(host.self);
+    member.releases().covered(byOthers);
+    long byAll = member.releases().released();
+    long byMost = byOthers;
+    for (FollowerLink link : needed) {
+      byAll = Math.min(byAll, link.released);
+      byMost = Math.max(byMost, releasedWithout(link.replica));
+    }
+    return Math.max(byAll, byMost);
   }
 
   /** What a follower is to be told of those entries, if anything. */
@@ -401,13 +423,16 @@ public final class Leader implements Leading {
   }
 
   private void acknowledge() {
-    long released = established() ? member.releases().released() : -1;
+    long due = established() ? announcer.advance(epochStart, releasedByMost()) : -1;
+    long released = Math.min(due, member.releases().released());
     long answered = rollCalls;
     for (FollowerLink link : needed) {
       released = Math.min(released, link.released);
       answered = Math.min(answered, link.answeredCall);
     }
-    if (member.clearance().clear(released)) {
+    long timedAfter = member.timetable().timedAfter();
+    boolean untimed = log.overwrites().cleared() < timedAfter;
+    if ((member.clearance().clear(released) || released >= timedAfter) && untimed) {
       // Before the router hears, so that the followers can show these edits if this server dies.
       needed.forEach(FollowerLink::inform);
     }
@@ -480,7 +505,6 @@ public final class Leader implements Leading {
     missed.forgetOld(clockNanos());
     member.deletes.forgetOld(host.now());
     if (established()) {
-      member.releases().covered(releasedWithout(host.self));
       reassure();
       noteSlowCommit();
       moves.tick();
@@ -497,6 +521,7 @@ public final class Leader implements Leading {
     host.loop.requireInLoop();
     closed = true;
     links.values().forEach(FollowerLink::close);
+    announcer.close();
     moves.close();
   }
 }

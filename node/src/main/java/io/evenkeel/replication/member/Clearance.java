@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a read of an edit, or a cover's answer, until no member's searches count the older version.
+ * Holds a read of an {@linkplain Timetable#timedAfter untimed} edit, or a cover's answer, until no member's searches count the older version.
  *
  * <p>That is usually when the leader has every member's release. Failing that, a member whose own
  * index shows the edit asks the others, and after a grace has them refuse searches until theirs do.
@@ -104,12 +104,12 @@ public final class Clearance {
    * owners' listings are waited for. Any thread may ask.
    */
   public CompletableFuture<Boolean> await(SearchedShare share) {
-    long searchable = share.searchable(member);
+    long searchable = share.searchableUntimed(member);
     if (searchable == IndexProgress.NOT_READY) {
       return ShareGuard.NO;
     }
     long uncleared =
-        log.overwrites().awaited(entry -> share.isCoveredIn(entry, host.self.server()), searchable);
+        log.overwrites().awaited(0, searchable, entry -> share.isCoveredIn(entry, host.self.server()));
     if (uncleared == 0) {
       return ShareGuard.YES;
     }
@@ -125,11 +125,12 @@ public final class Clearance {
   private long awaited(Cover cover) {
     return log.overwrites()
         .awaited(
+            0,
+            cover.searchable,
             entry ->
                 cover.share.isEditedIn(
                     entry,
-                    owner -> owner != host.self.server() && !precedence.gaveWay(owner, entry)),
-            cover.searchable);
+                    owner -> owner != host.self.server() && !precedence.gaveWay(owner, entry)));
   }
 
   private void releaseCovers() {

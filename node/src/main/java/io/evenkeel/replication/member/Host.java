@@ -34,6 +34,7 @@ public final class Host {
   public final IndexWaits indexWaits;
   public final SlowWrites slowCommits;
   public final Reentry reentry = new Reentry(this);
+  final Notices notices;
   final Rivals rivals = new Rivals(this);
 
   /** The map that this server acts on, which can trail the newest that it has. */
@@ -47,6 +48,7 @@ public final class Host {
     history = new EntryHistory(store);
     index = parts.index();
     slowCommits = new SlowWrites("commit", loop);
+    notices = new Notices(loop);
     indexWaits = new IndexWaits(loop);
     neighbours =
         new Neighbours(

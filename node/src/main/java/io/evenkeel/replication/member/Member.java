@@ -39,6 +39,9 @@ public final class Member implements GroupLog.Observer {
   private Precedence precedence;
   private Clearance clearance;
   private Trailing trailing;
+  private volatile Timetable timetable;
+  private TimedSearches searches;
+  private DueWaits dueWaits;
   private volatile @Nullable Pledge pledge;
   // As in Standing.
   private long reign;
@@ -79,6 +82,7 @@ public final class Member implements GroupLog.Observer {
     settling.inherit(whole.settling);
     witnesses.inherit(whole.witnesses);
     clearance.promise(whole.clearance.promised());
+    timetable.inherit(whole.timetable);
     releases.inherit(whole.releases);
     unsound = whole.unsound;
     ledEpoch = whole.ledEpoch;
@@ -112,11 +116,15 @@ public final class Member implements GroupLog.Observer {
 
   private void use(GroupLog opened) {
     log = opened;
-    releases = new Releases(host, id, log.applied());
+    timetable = new Timetable(host, log);
+    releases = new Releases(host, id, log.applied(), timetable);
     witnesses = new Witnesses(this, log);
     precedence = new Precedence(this, log);
     clearance = new Clearance(this, log, precedence);
-    trailing = new Trailing(this, log, witnesses, precedence);
+    var polls = new Polls(host, witnesses);
+    trailing = new Trailing(this, log, polls, precedence);
+    searches = new TimedSearches(this, log, timetable, polls);
+    dueWaits = new DueWaits(this, log, timetable);
   }
 
   public Group group() {
@@ -147,6 +155,19 @@ public final class Member implements GroupLog.Observer {
 
   public Precedence precedence() {
     return precedence;
+  }
+
+  /** Any thread may ask. */
+  public Timetable timetable() {
+    return timetable;
+  }
+
+  /** Has searches show the timed edits up to a committed position. A leader makes that a step. */
+  public void owe(long position) {
+    if (position > timetable.owed()) {
+      timetable.owe(position);
+      advanced();
+    }
   }
 
   public Clearance clearance() {
@@ -309,6 +330,7 @@ public final class Member implements GroupLog.Observer {
       fence.moved(previous, pledge == null ? null : pledge.joiner(), next);
       witnesses.moved(previous, next);
       releases.covered(0);
+      timetable.moved(previous);
       bind(null);
     }
     if (unsound && !next.inSync().contains(host.self)) {
@@ -341,7 +363,7 @@ public final class Member implements GroupLog.Observer {
     long inDoubt = witnesses.knowsAll() ? 0 : doubtful;
     standing =
         new Standing(
-            log, releases, witnesses, clearance, trailing, group.epoch(), until, reign, inDoubt);
+            log, releases, witnesses, clearance, trailing, timetable, searches, dueWaits, group.epoch(), until, reign, inDoubt);
   }
 
   /** After a restart the map here can be older than the log, which must not be led back. */
@@ -375,7 +397,14 @@ public final class Member implements GroupLog.Observer {
   public void applied(LogPoint point, List<Change> changes) {
     host.loop.requireInLoop();
     host.parts.listener().applied(id, point, changes);
-    releases.applied(point.position(), changes);
+    long position = point.position();
+    // A listing that comes back is timed too, so its step waits for the indexes.
+    boolean timed =
+        log.overwrites().last(Math.max(position - 1, timetable.timedAfter()), position, _ -> true)
+            != 0;
+    if (timed || changes.stream().anyMatch(Change::outdatesAListing)) {
+      releases.outdated(position);
+    }
   }
 
   @Override

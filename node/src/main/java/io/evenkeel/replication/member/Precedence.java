@@ -89,8 +89,8 @@ public final class Precedence {
     host.loop.requireInLoop();
     int owner = share.owner();
     Replica peer = member.group().replicaOn(owner);
-    long searchable = share.searchable(member);
-    long position = log.overwrites().awaited(share::isEditedIn, searchable);
+    long searchable = share.searchableUntimed(member);
+    long position = log.overwrites().awaited(0, searchable, share::isEditedIn);
     if (peer == null || position == 0 || !isWorthAsking(owner, position) || !asking.add(owner)) {
       return;
     }

@@ -10,7 +10,8 @@ import java.util.List;
  * Decides when this member lets writes be acknowledged, and knows which of those its index may
  * still lack. A write is acknowledged only after every member has released it, so counting the 2
  * seconds from the release errs on the safe side. An edit or a delete gets no such time: it is
- * released only once it is searchable, or facets would go on counting the older version.
+ * released only once it is searchable, or has a step in the {@link Timetable}, which then keeps
+ * searches from counting the older version.
  *
  * <p>An edit waits no longer for one starved index than for a failed server, if the others keep up.
  * Its member then releases what they have, and refuses the group's searches until it has caught up.
@@ -32,6 +33,7 @@ public final class Releases {
 
   private final Host host;
   private final int group;
+  private final Timetable timetable;
   private final ArrayDeque<Release> unsearchable = new ArrayDeque<>();
 
   /** The positions of the applied entries that outdate a listing, and are not yet released. */
@@ -41,13 +43,16 @@ public final class Releases {
   private long released;
 
   /** What the other members have released, and so can answer for. */
-  private long covered;
+  private volatile long covered;
 
   /** The last position that was released only because it was covered. */
   private long excused;
 
   /** Whether the index still lacks that. */
   private boolean behind;
+
+  /** The last edit that was released for its step, while the index lacks it. Otherwise 0. */
+  private long passed;
 
   /** The last position that was applied by {@link #heldSinceNanos}. */
   private long held;
@@ -57,8 +62,9 @@ public final class Releases {
   private volatile Debt debt;
 
   /** Starts with what is already applied, which may have been acknowledged long ago. */
-  Releases(Host host, int group, long applied) {
+  Releases(Host host, int group, long applied, Timetable timetable) {
     this.host = host;
+    this.timetable = timetable;
     this.group = group;
     // A new group is not ready until its first entry shows, so no ready group has an empty log.
     due = Math.max(applied, 1);
@@ -89,7 +95,7 @@ public final class Releases {
 
   /** Whether the index holds up a write, or would if it had not been excused. */
   public boolean awaitsIndex(long applied) {
-    return released < applied || behind;
+    return released < applied || behind || passed > 0;
   }
 
   /** Notes that entries up to the position may have been acknowledged without this member. */
@@ -105,12 +111,15 @@ public final class Releases {
     covered = position;
   }
 
-  /** Notes an entry that the index has just been given. */
-  void applied(long position, List<Change> changes) {
+  /** Any thread may ask. */
+  long covered() {
+    return covered;
+  }
+
+  /** Notes an entry with an edit or a delete that the index has just been given. */
+  void outdated(long position) {
     host.loop.requireInLoop();
-    if (changes.stream().anyMatch(Change::outdatesAListing)) {
-      outdating.add(position);
-    }
+    outdating.add(position);
   }
 
   /** Releases what the index can take. One that is being rebuilt holds nothing up: others cover. */
@@ -124,10 +133,13 @@ public final class Releases {
     while (!outdating.isEmpty() && outdating.getFirst() <= target) {
       if (searchable == IndexProgress.NOT_READY || searchable >= outdating.getFirst()) {
         due = Math.max(due, outdating.removeFirst());
+      } else if (hasStep(outdating.getFirst())) {
+        passed = outdating.removeFirst();
       } else {
         target = outdating.getFirst() - 1;
       }
     }
+    passed = searchable == IndexProgress.NOT_READY || searchable >= passed ? 0 : passed;
     if (target > released) {
       released = target;
       unsearchable.add(new Release(target, now + Timing.VISIBILITY));
@@ -137,6 +149,10 @@ public final class Releases {
       due = Math.max(due, unsearchable.removeFirst().position);
     }
     publish();
+  }
+
+  private boolean hasStep(long position) {
+    return position > timetable.timedAfter() && position <= timetable.lastStep();
   }
 
   /**

@@ -15,6 +15,11 @@ public record SearchedShare(long indexId, long mapVersion, long generation, int 
     return member.host.index.searchablePosition(member.id, indexId, mapVersion);
   }
 
+  /** The same, but no further than the edits that are not timed. */
+  long searchableUntimed(Member member) {
+    return Math.min(searchable(member), member.timetable().timedAfter());
+  }
+
   boolean isEditedIn(Logged entry) {
     return isEditedIn(entry, _ -> true);
   }

@@ -1,6 +1,8 @@
 package io.evenkeel.replication.member;
 
+import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.store.GroupLog;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What a member may tell readers, published for other threads. Immutable.
@@ -17,6 +19,9 @@ public record Standing(
     Witnesses witnesses,
     Clearance clearance,
     Trailing trailing,
+    Timetable timetable,
+    TimedSearches searches,
+    DueWaits dueWaits,
     long epoch,
     long leaseEndsNanos,
     long reign,
@@ -36,6 +41,16 @@ public record Standing(
   /** Whether a write to the id may have been committed past that commit, and shown elsewhere. */
   public boolean doubts(String id, long committed) {
     return committed < doubtful && log.writtenBetween(id, committed, doubtful);
+  }
+
+  /**
+   * Completes with whether the edits up to a committed position came to be shown by every search
+   * in time. Call it on the loop.
+   */
+  public CompletableFuture<Boolean> awaitShown(long position) {
+    return ShareGuard.both(
+        clearance.await(Math.min(position, timetable.timedAfter())),
+        dueWaits.await(position, /* searching= */ false));
   }
 
   /** Whether what was read under an earlier standing can be shown, now that the read is over. */

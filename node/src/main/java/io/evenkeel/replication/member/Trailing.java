@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether an index that lacks an edit in its member's log may be searched. Any thread may
+ * Decides whether an index that lacks an {@linkplain Timetable#timedAfter untimed} edit in its member's log may be searched. Any thread may
  * ask.
  *
  * <p>An owner shows an edit as soon as its index has it, and tells nobody. So a <em>cover</em> must
@@ -26,33 +26,19 @@ import org.jspecify.annotations.Nullable;
  * Precedence given way}.
  */
 public final class Trailing {
-  /** Searches wait for it, and are covered meanwhile. A busy member must not seem cut off. */
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
-
   private static final long TRUST = Timing.UNHEARD - Timing.drift(2 * Timing.UNHEARD);
-
-  private record Poll(long epoch, long startNanos, CompletableFuture<Boolean> settled) {}
 
   private final Member member;
   private final Host host;
   private final GroupLog log;
-  private final Witnesses witnesses;
+  private final Polls polls;
   private final Precedence precedence;
   private final IndexGoals goals;
 
-  /** Guarded by this. */
-  private @Nullable Poll last;
-
-  /**
-   * That of the last poll, if it failed. Searches are then refused at once, so that other groups'
-   * shares do not wait.
-   */
-  private volatile long failedEpoch;
-
-  Trailing(Member member, GroupLog log, Witnesses witnesses, Precedence precedence) {
+  Trailing(Member member, GroupLog log, Polls polls, Precedence precedence) {
     this.member = member;
     this.log = log;
-    this.witnesses = witnesses;
+    this.polls = polls;
     this.precedence = precedence;
     host = member.host;
     goals = new IndexGoals(member);
@@ -66,7 +52,8 @@ public final class Trailing {
     long searchable = share.searchable(member);
     // A leader knows that nobody has shown what it has yet to commit.
     long shown = Math.max(standing.doubtful(), log.committed());
-    long lacked = log.overwrites().last(searchable, shown, share::isEditedIn);
+    long untimed = Math.min(shown, standing.timetable().timedAfter());
+    long lacked = log.overwrites().last(searchable, untimed, share::isEditedIn);
     return lacked == 0
         ? ShareGuard.YES
         : new Question(share, standing.epoch(), searchable).answer(lacked);
@@ -107,7 +94,7 @@ public final class Trailing {
     }
 
     private CompletableFuture<Boolean> asOwner(long position) {
-      return heardSince(epoch, askedNanos - TRUST)
+      return polls.heardSince(epoch, askedNanos - TRUST)
           .thenCompose(
               heard ->
                   heard || position > log.committed()
@@ -119,40 +106,12 @@ public final class Trailing {
       if (position <= log.committed()) {
         return goals.await(share, position);
       }
-      return heardSince(epoch, askedNanos)
+      return polls.heardSince(epoch, askedNanos)
           .thenCompose(
               heard ->
                   heard || position <= log.committed()
                       ? goals.await(share, lastEdit(Math.min(position, log.committed()), _ -> true))
                       : ShareGuard.NO);
     }
-  }
-
-  private CompletableFuture<Boolean> heardSince(long epoch, long nanos) {
-    boolean failing = failedEpoch == epoch;
-    CompletableFuture<Boolean> settled = pollSince(epoch, failing ? host.now() - TRUST : nanos);
-    return failing ? ShareGuard.NO : settled;
-  }
-
-  /** Searches that come while a poll is out share the next, so polls do not grow with searches. */
-  private CompletableFuture<Boolean> pollSince(long epoch, long nanos) {
-    Poll poll = pollToAwait(epoch, nanos);
-    return poll.startNanos - nanos >= 0
-        ? poll.settled
-        : poll.settled.thenCompose(well -> well ? pollSince(epoch, nanos) : ShareGuard.NO);
-  }
-
-  private synchronized Poll pollToAwait(long epoch, long nanos) {
-    long now = host.now();
-    if (last == null
-        || last.epoch != epoch
-        || (last.startNanos - nanos < 0
-            && (last.settled.isDone() || now - last.startNanos >= TRUST))) {
-      var settled =
-          host.onLoop(() -> witnesses.pollPromises(POLL_TIMEOUT))
-              .whenComplete((well, _) -> failedEpoch = Boolean.TRUE.equals(well) ? 0 : epoch);
-      last = new Poll(epoch, now, settled);
-    }
-    return last;
   }
 }

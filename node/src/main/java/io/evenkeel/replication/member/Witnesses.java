@@ -96,18 +96,23 @@ public final class Witnesses {
   /** What to tell a member that polls. A log that replaced another may know less than that did. */
   public KnownCommit testify() {
     return traced
-        ? new KnownCommit(log.pointAt(log.committed()), member.clearance().promised())
+        ? new KnownCommit(log.pointAt(log.committed()), member.clearance().promised(), member.timetable().testify())
         : KnownCommit.UNKNOWN;
   }
 
   /** Completes with whether this log's commit now covers all that was shown before the call. */
   public CompletableFuture<Boolean> poll() {
-    return new Poll(POLL_TIMEOUT).start().done;
+    return tell(0);
+  }
+
+  /** The same, and all other members but one then owe the timed edits up to that position. */
+  CompletableFuture<Boolean> tell(long owed) {
+    return new Poll(POLL_TIMEOUT, owed).start().done;
   }
 
   /** The same, and this member then owes every edit that was shown without it before the call. */
   CompletableFuture<Boolean> pollPromises(Duration timeout) {
-    var poll = new Poll(timeout).start();
+    var poll = new Poll(timeout, 0).start();
     return poll.done.thenApply(
         settled -> {
           member.releases().owe(poll.promised);
@@ -126,11 +131,13 @@ public final class Witnesses {
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
     private final Set<Replica> heard = new HashSet<>();
     private final Duration timeout;
+    private final long owed;
     private int open;
     private long promised;
 
-    Poll(Duration timeout) {
+    Poll(Duration timeout, long owed) {
       this.timeout = timeout;
+      this.owed = owed;
     }
 
     Poll start() {
@@ -141,7 +148,7 @@ public final class Witnesses {
 
     void ask(Replica other) {
       open++;
-      var request = new AskCommit(member.id, member.depth(), other.bootId());
+      var request = new AskCommit(member.id, member.depth(), other.bootId(), owed);
       var _ =
           host.parts
               .calls()
@@ -157,6 +164,9 @@ public final class Witnesses {
       if (commit != null && member.answersFrom(log) && holds(commit)) {
         heard.add(other);
         promised = Math.max(promised, known.promised());
+        if (known.owed() != null) {
+          member.timetable().learn(known.owed());
+        }
         learn(commit.position());
         member.apply(); // There may be no leader to tell of the commit.
       }

@@ -39,9 +39,9 @@ final class IdReads {
   private static final Logger LOG = LoggerFactory.getLogger(IdReads.class);
 
   /** What was read, and the position that must be cleared before it is shown. */
-  private record Held(ReadResult finding, Clearance clearance, long position) {
+  private record Held(ReadResult finding, Standing standing, long position) {
     CompletableFuture<ReadResult> await() {
-      return clearance.await(position).thenApply(ok -> ok ? finding : ReadResult.UNCONFIRMED);
+      return standing.awaitShown(position).thenApply(ok -> ok ? finding : ReadResult.UNCONFIRMED);
     }
   }
 
@@ -130,10 +130,10 @@ final class IdReads {
     ReadResult finding = resultOf(listing);
     // The store can have got ahead of the commit that was read.
     long awaited = before.log().overwrites().awaited(hash, before.log().committed());
-    if (awaited == 0) {
+    if (awaited == 0 || before.timetable().isDue(awaited)) {
       return finding;
     }
-    held.put(place, new Held(finding, before.clearance(), awaited));
+    held.put(place, new Held(finding, before, awaited));
     return null;
   }
 

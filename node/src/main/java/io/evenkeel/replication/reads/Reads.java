@@ -84,7 +84,7 @@ public final class Reads implements ShareGuard {
                             != IndexProgress.NOT_READY);
   }
 
-  private List<Standing> copiesOf(int group, ClusterMap asOf) {
+  List<Standing> copiesOf(int group, ClusterMap asOf) {
     return asOf.ranges().cover(group, this::standing, Standing::depth);
   }
 
@@ -100,30 +100,13 @@ public final class Reads implements ShareGuard {
 
   @Override
   public Pass pass(long indexId, ClusterMap asOf) {
-    return new Pass() {
-      @Override
-      public CompletableFuture<Boolean> confirm(int group, int owner) {
-        var share = SearchedShare.of(group, owner, indexId, asOf);
-        return all(
-            copiesOf(group, asOf),
-            each -> each.leased(host.now()) ? each.trailing().confirm(each, share) : NO);
-      }
-
-      @Override
-      public CompletableFuture<Boolean> clear(int group, int owner, Cut shown) {
-        var share = SearchedShare.of(group, owner, indexId, asOf);
-        return all(copiesOf(group, asOf), each -> each.clearance().await(share));
-      }
-    };
+    return new SearchPass(this, host, members, indexId, asOf);
   }
 
-  private static CompletableFuture<Boolean> all(
-      List<Standing> copies, Function<Standing, CompletableFuture<Boolean>> test) {
-    CompletableFuture<Boolean> passed = copies.isEmpty() ? NO : test.apply(copies.getFirst());
-    for (int i = 1; i < copies.size(); i++) {
-      passed = passed.thenCombine(test.apply(copies.get(i)), Boolean::logicalAnd);
-    }
-    return passed;
+  /** The position up to which no search leaves out a group's edits any longer. */
+  public long settled(int group) {
+    Member member = members.get(group);
+    return member == null ? Long.MAX_VALUE : member.timetable().mayShow();
   }
 
   public void receive(Address from, ReadIds request) {
@@ -159,10 +142,11 @@ public final class Reads implements ShareGuard {
   /** Answers another member's poll. Call it on the loop. */
   public CompletableFuture<KnownCommit> testify(AskCommit ask) {
     Member member = ask.toBoot() == host.self.bootId() ? members.get(ask.group()) : null;
-    return completedFuture(
-        member == null || member.depth() != ask.depth()
-            ? KnownCommit.UNKNOWN
-            : member.witnesses().testify());
+    if (member == null || member.depth() != ask.depth()) {
+      return completedFuture(KnownCommit.UNKNOWN);
+    }
+    member.owe(ask.owed());
+    return completedFuture(member.witnesses().testify());
   }
 
   /** Answers a member that is about to show an edit. Call it on the loop. */
@@ -247,7 +231,7 @@ public final class Reads implements ShareGuard {
             .mapToLong(listing -> log.overwrites().awaited(listing.hash(), log.committed()))
             .max()
             .orElse(0);
-    return host.onLoop(() -> standing.clearance().await(awaited))
+    return host.onLoop(() -> standing.awaitShown(awaited))
         .thenApplyAsync(
             cleared -> {
               if (!cleared) {

@@ -7,6 +7,8 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.Standing;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.store.GroupLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,17 +52,35 @@ public final class Refreshes {
   public CompletableFuture<AwaitCheckpoint.Reached> checkpoint(AwaitCheckpoint ask) {
     host.loop.requireInLoop();
     var groups = new ArrayList<AwaitCheckpoint.Applied>();
+    var shown = new ArrayList<CompletableFuture<Void>>();
     for (Member member : members.values()) {
       Standing standing = member.standing();
       if (standing != null
           && standing.leased(host.now())
           && member.log().applied() >= member.releases().debt().due()) {
         long next = member.log().state().marks().nextSeqNo(ask.indexId());
-        groups.add(new AwaitCheckpoint.Applied(member.id, member.depth(), next));
+        var applied = new AwaitCheckpoint.Applied(member.id, member.depth(), next);
+        shown.add(
+            standing
+                .dueWaits()
+                .await(lastTimedEdit(standing), /* searching= */ false)
+                .thenAccept(
+                    due -> {
+                      if (due) {
+                        groups.add(applied);
+                      }
+                    }));
       }
     }
     return await(List.of(ask.index()))
-        .thenApply(searchable -> new AwaitCheckpoint.Reached(searchable.mapVersion(), groups));
+        .thenCombine(
+            Futures.all(shown),
+            (searchable, _) -> new AwaitCheckpoint.Reached(searchable.mapVersion(), groups));
+  }
+
+  private static long lastTimedEdit(Standing standing) {
+    GroupLog log = standing.log();
+    return log.overwrites().awaited(standing.timetable().mayShow(), log.applied(), _ -> true);
   }
 
   public void check() {

@@ -138,6 +138,7 @@ public final class Replication implements ShareGuard, Mover {
             loop,
             ask -> completedFuture(ask.groups().stream().anyMatch(this::hasSoundCopy)));
     new Scrub(host, members).start();
+    parts.index().keepReplacedAfter(reads::settled);
     parts.index().onProgress(host.indexWaits::stepped);
     loop.execute(this::tick);
   }
