@@ -22,6 +22,7 @@ final class Application {
 
   private final RecordStore store;
   private final int slot;
+  private final Overwrites overwrites;
   private final int depth;
   private final List<LiveEntry> entries;
   private final List<List<Change>> changes = new ArrayList<>();
@@ -34,7 +35,8 @@ final class Application {
   private long replacedBytes;
 
   /** The store must show exactly that state. */
-  Application(RecordStore store, int slot, GroupState state, List<LiveEntry> entries) {
+  Application(RecordStore store, int slot, GroupState state, List<LiveEntry> entries, Overwrites overwrites) {
+    this.overwrites = overwrites;
     this.store = store;
     this.entries = entries;
     this.slot = slot;
@@ -118,8 +120,11 @@ final class Application {
       if (before.isOwnedTombstone()) {
         steps.add(RecordStore.delete(Keys.tombstone(slot, before)));
       } else if (!before.deleted() && edit instanceof Edit.Write write) {
-        store.replaced.keep(before);
         store.pinned.replacing(slot, before, write.listing().seqNo(), steps);
+      }
+      if (edit instanceof Edit.Write) {
+        store.replaced.keep(before);
+        overwrites.replacing(applied.position(), before);
       }
     }
     // A tombstone has no source to spare the writing of.

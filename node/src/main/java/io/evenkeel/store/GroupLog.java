@@ -286,6 +286,27 @@ public final class GroupLog {
         : store.replaced.find(indexId, id, term, seqNo);
   }
 
+  /** A version, and the last position at which it was the newest. */
+  public record Earlier(Listing listing, long position) {}
+
+  /**
+   * What the id's first committed edit or delete after a position has replaced. Null if it has
+   * none, or that version is gone. Any thread may ask.
+   */
+  public @Nullable Earlier beforeEditsAfter(long position, long indexId, long hash, String id) {
+    Overwrites.Overwrite first = overwrites.firstAfter(position, indexId, hash, id);
+    if (first == null || first.position > committed) {
+      return null;
+    }
+    // If the store has gone past it, that is noted by the time that it has been read.
+    Listing listing = listingAt(first.position - 1, indexId, hash, id);
+    Overwrites.Version replaced = first.replaced;
+    if (replaced != null) {
+      listing = store.replaced.find(indexId, id, replaced.term(), replaced.seqNo());
+    }
+    return listing == null ? null : new Earlier(listing, first.position - 1);
+  }
+
   /** Whether a write to the id waits after one position, up to another. Any thread may ask. */
   public boolean writtenBetween(String id, long after, long upTo) {
     return pending.writtenBetween(id, after, upTo);
@@ -388,7 +409,7 @@ public final class GroupLog {
     }
     if (!entries.isEmpty()) {
       applying = true;
-      var application = new Application(store, slot, state, entries);
+      var application = new Application(store, slot, state, entries, overwrites);
       // Knowing that an epoch has committed spares a recovery the wait for old leases.
       boolean sync = entries.getLast().entry().point().epoch() != state.applied().epoch();
       store

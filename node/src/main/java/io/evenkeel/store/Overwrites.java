@@ -11,12 +11,39 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The logged edits and deletes that some member's index may not show yet. An entry that is replaced
- * stays noted until its position is cleared, which errs on the safe side. It is changed on the
+ * The logged edits and deletes that some member's searches may not show yet. It is changed on the
  * log's loop, and any thread may ask.
  */
 public final class Overwrites {
-  private record Overwrite(long hash, long position) {}
+  /** One id's. */
+  static final class Overwrite {
+    private static final Comparator<Overwrite> ORDER =
+        Comparator.<Overwrite>comparingLong(each -> each.hash)
+            .thenComparingLong(each -> each.indexId)
+            .thenComparing(each -> each.id)
+            .thenComparingLong(each -> each.position);
+
+    private final long indexId;
+    private final long hash;
+    private final String id;
+    final long position;
+
+    /** Set before the store loses that version. */
+    volatile @Nullable Version replaced;
+
+    private Overwrite(long indexId, long hash, String id, long position) {
+      this.indexId = indexId;
+      this.hash = hash;
+      this.id = id;
+      this.position = position;
+    }
+
+    private @Nullable Overwrite ifSameId(@Nullable Overwrite other) {
+      return other != null && other.indexId == indexId && other.id.equals(id) ? other : null;
+    }
+  }
+
+  record Version(long term, long seqNo) {}
 
   /** The index and the owner of a listing that is overwritten. */
   public record Target(long indexId, Owner owner) {}
@@ -27,9 +54,7 @@ public final class Overwrites {
   /** By position. One stays until it is cleared and this member's own indexes show it. */
   private final ConcurrentSkipListMap<Long, Logged> entries = new ConcurrentSkipListMap<>();
 
-  private final ConcurrentSkipListSet<Overwrite> byHash =
-      new ConcurrentSkipListSet<>(
-          Comparator.comparingLong(Overwrite::hash).thenComparingLong(Overwrite::position));
+  private final ConcurrentSkipListSet<Overwrite> byId = new ConcurrentSkipListSet<>(Overwrite.ORDER);
   private final ArrayDeque<Overwrite> inOrder = new ArrayDeque<>();
 
   /** The entries up to here were applied before the log was opened, so any may overwrite any id. */
@@ -44,7 +69,7 @@ public final class Overwrites {
   Overwrites copy() {
     var copy = new Overwrites(unknownUpTo);
     copy.entries.putAll(entries);
-    copy.byHash.addAll(byHash);
+    copy.byId.addAll(byId);
     copy.inOrder.addAll(inOrder);
     copy.cleared = cleared;
     return copy;
@@ -52,11 +77,14 @@ public final class Overwrites {
 
   void add(Entry entry, long nowNanos) {
     entries.tailMap(entry.position()).clear();
+    while (!inOrder.isEmpty() && inOrder.getLast().position >= entry.position()) {
+      byId.remove(inOrder.removeLast());
+    }
     Set<Target> targets = new LinkedHashSet<>();
     for (Edit edit : entry.edits()) {
       if (edit instanceof Edit.Write write && !write.first()) {
-        var overwrite = new Overwrite(edit.hash(), entry.position());
-        byHash.add(overwrite);
+        var overwrite = new Overwrite(edit.indexId(), edit.hash(), edit.id(), entry.position());
+        byId.add(overwrite);
         inOrder.add(overwrite);
         targets.add(new Target(edit.indexId(), write.listing().owner()));
       }
@@ -102,16 +130,31 @@ public final class Overwrites {
     boolean passed = cleared < unknownUpTo && position >= unknownUpTo;
     cleared = Math.max(cleared, position);
     while (!inOrder.isEmpty() && inOrder.getFirst().position <= cleared) {
-      byHash.remove(inOrder.removeFirst());
+      byId.remove(inOrder.removeFirst());
       passed = true;
     }
     return passed;
   }
 
+  /** The id's first after that position, if it has one. */
+  @Nullable Overwrite firstAfter(long position, long indexId, long hash, String id) {
+    var wanted = new Overwrite(indexId, hash, id, position);
+    return wanted.ifSameId(byId.higher(wanted));
+  }
+
+  /** Notes the version that the entry at a position is about to replace in the store. */
+  void replacing(long position, Listing before) {
+    Overwrite overwrite = firstAfter(position - 1, before.indexId(), before.hash(), before.id());
+    if (overwrite != null && overwrite.position == position && overwrite.replaced == null) {
+      overwrite.replaced = new Version(before.term(), before.seqNo());
+    }
+  }
+
   /** What must be cleared before the id is shown as of a position. It is 0 if nothing must. */
-  public long awaited(long hash, long asOf) {
-    Overwrite last = byHash.floor(new Overwrite(hash, asOf));
-    long position = Math.max(last != null && last.hash == hash ? last.position : 0, unknownUpTo);
+  public long awaited(long indexId, long hash, String id, long asOf) {
+    var wanted = new Overwrite(indexId, hash, id, asOf);
+    Overwrite last = wanted.ifSameId(byId.floor(wanted));
+    long position = Math.max(last == null ? 0 : last.position, unknownUpTo);
     return position > cleared ? position : 0;
   }
 

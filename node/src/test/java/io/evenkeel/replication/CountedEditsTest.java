@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which version of an edited listing a member's searches may count. */
 class CountedEditsTest {
-  private final Rig rig = new Rig();
+  private final Rig rig = Rig.untimed();
   private String id = "a";
 
   @Test

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches never go back on an unacknowledged edit, whichever members answer them. */
 class CoversTest {
-  private Rig rig = new Rig();
+  private Rig rig = Rig.untimed();
   private final int leader = rig.leader();
   private final int first = rig.follower(0);
   private final int second = rig.follower(1);
@@ -251,7 +251,7 @@ class CoversTest {
   @ValueSource(booleans = {true, false})
   void aLastMemberThatCanKnowAnswersForEveryShareWhateverWasUnderWay(boolean led) {
     for (int micros = 0; micros < 8000; micros += 250) {
-      rig = new Rig();
+      rig = Rig.untimed();
       List<String> ids = Stream.of(0, 1, 2).map(owner -> rig.putAt(owner, "one")).toList();
       if (!led) {
         rig.server(second).node().pause();
@@ -274,7 +274,7 @@ class CoversTest {
   @ValueSource(ints = {0, 1})
   void aLastFollowerAnswersForEveryOtherShareWhateverWasUnderWay(int follower) {
     for (int micros = 0; micros < 8000; micros += 250) {
-      rig = new Rig();
+      rig = Rig.untimed();
       int left = rig.follower(follower);
       int other = rig.follower(1 - follower);
       List<String> ids = Stream.of(0, 1, 2).map(owner -> rig.putAt(owner, "one")).toList();

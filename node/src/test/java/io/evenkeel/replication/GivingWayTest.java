@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GivingWayTest {
   private static final Duration ROUND_TRIP = Duration.ofMillis(5);
 
-  private final Rig rig = new Rig();
+  private final Rig rig = Rig.untimed();
   private final int cover = rig.leader();
   private final int owner = rig.follower(0);
   private final int third = rig.follower(1);

@@ -50,6 +50,7 @@ final class Rig {
   private final Set<Address> withoutCoordinators = new HashSet<>();
   private final Map<Integer, SimMaps> serverMaps = new TreeMap<>();
   private final Map<DocumentClient, SimNode> routerNodes = new HashMap<>();
+  private final int level;
   private long boots = 1;
 
   /** Three servers that all hold one group, which makes every id's members plain. */
@@ -57,7 +58,17 @@ final class Rig {
     this(3, 1, 1);
   }
 
+  /** As {@link #Rig()}, but it stays at the feature level at which edits are not timed. */
+  static Rig untimed() {
+    return new Rig(3, 1, 1, TimedEdits.LEVEL - 1);
+  }
+
   Rig(int serverCount, int groups, long seed) {
+    this(serverCount, groups, seed, FeatureLevel.NEWEST);
+  }
+
+  private Rig(int serverCount, int groups, long seed, int level) {
+    this.level = level;
     world = new SimWorld(seed);
     coordinator =
         new LocalCoordinator(
@@ -73,7 +84,7 @@ final class Rig {
 
   DocumentClient router(String name, MemoryBudget memory) {
     SimNode node = world.boot(new Address(name, 1));
-    node.level().raise(FeatureLevel.NEWEST); // A message that takes a detour is encoded.
+    node.level().raise(level); // A message that takes a detour is encoded.
     var client =
         new RemoteDocuments(
             RemoteDocuments.Loops.of(node), node.network(), node.calls(), maps(node), memory);

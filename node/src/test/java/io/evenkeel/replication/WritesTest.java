@@ -48,7 +48,17 @@ class WritesTest {
 
   /** With each follower: the entry, its sync, the commit, its release, and the clearing. */
   @Test
-  void anEditTakesTenMessagesAmongTheMembersUnlessATickFallsInIt() {
+  void anUntimedEditTakesTenMessagesAmongTheMembersUnlessATickFallsInIt() {
+    assertThat(messagesForAnEdit(Rig.untimed())).isBetween(10.0, 11.0);
+  }
+
+  /** In place of the clearing come its step and the echo of that. */
+  @Test
+  void aTimedOneTakesTwelve() {
+    assertThat(messagesForAnEdit(rig)).isBetween(11.0, 12.0);
+  }
+
+  private static double messagesForAnEdit(Rig rig) {
     rig.put("a", "first");
     rig.run(1);
     var sent = new AtomicInteger();
@@ -61,8 +71,7 @@ class WritesTest {
       rig.put("a", "text" + edit);
       rig.run(0.3);
     }
-
-    assertThat(sent.get() / 50.0).isBetween(10.0, 11.0);
+    return sent.get() / 50.0;
   }
 
   @Test

@@ -97,9 +97,7 @@ public final class Follower {
     member.witnesses().learn(Math.min(append.committed(), matched));
     member.clearance().clear(Math.min(append.cleared(), matched));
     member.releases().covered(append.covered());
-    if (member.timetable().known() > reportedStep) {
-      member.releases().update(log.applied());
-    }
+    member.releases().update(log.applied());
     member.apply();
     consider(append.pledge());
     wantsSearchable = append.wantsSearchable();

@@ -151,8 +151,9 @@ public final class Releases {
     publish();
   }
 
+  /** The step at the start of an epoch waits for no index, so the others may lack the edit too. */
   private boolean hasStep(long position) {
-    return position > timetable.timedAfter() && position <= timetable.lastStep();
+    return position > timetable.timedAfter() && position <= Math.min(timetable.lastStep(), covered);
   }
 
   /**

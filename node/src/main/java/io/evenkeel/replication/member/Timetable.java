@@ -120,7 +120,7 @@ public final class Timetable {
   }
 
   /** Whether this member knows of every edit that was due by then. */
-  boolean isPromised(long nanos) {
+  public boolean isPromised(long nanos) {
     return nanos - schedule.promisedNanos() < 0;
   }
 

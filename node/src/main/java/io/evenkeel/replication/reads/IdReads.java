@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Answers one message's reads by id. A version that is asked for by name needs no lease. Any other
- * read, or one of a version that is gone, gets the newest: from the store, and for ids with a write
- * of unknown fate, after a poll of the other members. An edit that some index may lack follows in a
+ * read, or one of a version that is gone, gets the newest that a search would: from the store, and for ids with a write
+ * of unknown fate, after a poll of the other members. An edit that is not yet due follows in a
  * second reply, so that it holds up no other id. It passes from thread to thread, and is on one at
  * a time.
  */
@@ -49,6 +49,7 @@ final class IdReads {
   private final Host host;
   private final Address from;
   private final ReadIds request;
+  private final long cameNanos;
   private final @Nullable ReadResult[] findings;
   private final Map<Integer, Held> held = new TreeMap<>();
   private ServerCache.@Nullable Section cache;
@@ -59,6 +60,7 @@ final class IdReads {
     this.host = host;
     this.from = from;
     this.request = request;
+    cameNanos = host.now();
     findings = new ReadResult[request.ids().size()];
   }
 
@@ -111,29 +113,44 @@ final class IdReads {
     int group = host.map.groupOf(hash).id();
     Standing before = reads.standing(group);
     CompletableFuture<Boolean> poll = polls.get(group);
-    if (before == null || !reads.has(before, hash) || (poll != null && !poll.join())) {
+    if (before == null || !reads.has(before, hash)) {
       return ReadResult.UNCONFIRMED;
     }
     ReadResult version = wanted.namesAVersion() ? version(before.log(), wanted, hash) : null;
     if (version != null) {
       return version;
     }
-    long committed = before.log().committed();
-    if (poll == null && before.doubts(id, committed)) {
-      doubted.add(group);
-      return null;
+    GroupLog log = before.log();
+    long committed = log.committed();
+    boolean settled = poll != null && poll.join();
+    boolean promised = before.timetable().isPromised(cameNanos);
+    long cut = before.timetable().mustShow(cameNanos);
+    Listing listing = log.listingAt(committed, request.indexId(), hash, id);
+    // The store can have got ahead of the commit that was read.
+    long asOf = log.committed();
+    GroupLog.Earlier earlier = log.beforeEditsAfter(cut, request.indexId(), hash, id);
+    if (!settled && before.doubts(id, committed)) {
+      return poll == null ? doubt(group, doubted) : ReadResult.UNCONFIRMED;
+    } else if (earlier != null && (promised || settled)) {
+      listing = earlier.listing();
+      asOf = earlier.position();
+    } else if (earlier != null && poll == null) {
+      return doubt(group, doubted);
     }
-    Listing listing = before.log().listingAt(committed, request.indexId(), hash, id);
     if (!before.witnesses().mayShow(hash) || !reads.confirmed(group, before)) {
       return ReadResult.UNCONFIRMED;
     }
     ReadResult finding = resultOf(listing);
-    // The store can have got ahead of the commit that was read.
-    long awaited = before.log().overwrites().awaited(hash, before.log().committed());
+    long awaited = log.overwrites().awaited(request.indexId(), hash, id, asOf);
     if (awaited == 0 || before.timetable().isDue(awaited)) {
       return finding;
     }
     held.put(place, new Held(finding, before, awaited));
+    return null;
+  }
+
+  private static @Nullable ReadResult doubt(int group, Set<Integer> doubted) {
+    doubted.add(group);
     return null;
   }
 

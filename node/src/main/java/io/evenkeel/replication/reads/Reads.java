@@ -228,7 +228,7 @@ public final class Reads implements ShareGuard {
     GroupLog log = standing.log();
     long awaited =
         page.listings().stream()
-            .mapToLong(listing -> log.overwrites().awaited(listing.hash(), log.committed()))
+            .mapToLong(listing -> log.overwrites().awaited(listing.indexId(), listing.hash(), listing.id(), log.committed()))
             .max()
             .orElse(0);
     return host.onLoop(() -> standing.awaitShown(awaited))
