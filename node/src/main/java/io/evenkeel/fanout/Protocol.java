@@ -68,7 +68,8 @@ final class Protocol {
    * @param queueFull whether it is a refusal from a node whose queue has no room
    * @param lagging the groups that a server refused only for {@linkplain Lagging lagging}
    * @param path that of the answers, as far as the answering node knows it
-   * @param earlyNanos for how long the answers may not be shown, since they have edits that are not due
+   * @param earlyNanos for how long the answers may not be shown, since they have edits that are not
+   *     due
    */
   record Reply(
       byte[] answers,
@@ -82,7 +83,7 @@ final class Protocol {
       boolean queueFull,
       @Since(16) List<Integer> lagging,
       @Since(17) @Nullable CriticalPath path,
- @Since(TimedEdits.LEVEL) Long earlyNanos) {
+      @Since(TimedEdits.LEVEL) Long earlyNanos) {
     Reply {
       earlyNanos = Objects.requireNonNullElse(earlyNanos, 0L);
       lagging = Objects.requireNonNullElse(lagging, List.of());
@@ -108,7 +109,8 @@ final class Protocol {
           0,
           false,
           List.of(),
-          path, earlyNanos);
+          path,
+          earlyNanos);
     }
 
     static Reply refusal(boolean outdated, long newestMap) {
@@ -118,30 +120,72 @@ final class Protocol {
           List.of(),
           new Coverage(List.of(), outdated, 0, -1),
           newestMap,
-          null, 0);
+          null,
+          0);
     }
 
     Reply with(Load newest, long nanos) {
       return new Reply(
-          answers, glossary, leftOut, coverage, newestMap, outlook, newest, nanos, queueFull,
-          lagging, path, earlyNanos);
+          answers,
+          glossary,
+          leftOut,
+          coverage,
+          newestMap,
+          outlook,
+          newest,
+          nanos,
+          queueFull,
+          lagging,
+          path,
+          earlyNanos);
     }
 
     Reply withOutlook(Rota.@Nullable Outlook newest) {
       return new Reply(
-          answers, glossary, leftOut, coverage, newestMap, newest, load, heldNanos, queueFull,
-          lagging, path, earlyNanos);
+          answers,
+          glossary,
+          leftOut,
+          coverage,
+          newestMap,
+          newest,
+          load,
+          heldNanos,
+          queueFull,
+          lagging,
+          path,
+          earlyNanos);
     }
 
     Reply withQueueFull(boolean full) {
       return new Reply(
-          answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, full, lagging, path, earlyNanos);
+          answers,
+          glossary,
+          leftOut,
+          coverage,
+          newestMap,
+          outlook,
+          load,
+          heldNanos,
+          full,
+          lagging,
+          path,
+          earlyNanos);
     }
 
     Reply withLagging(List<Integer> groups) {
       return new Reply(
-          answers, glossary, leftOut, coverage, newestMap, outlook, load, heldNanos, queueFull,
-          groups, path, earlyNanos);
+          answers,
+          glossary,
+          leftOut,
+          coverage,
+          newestMap,
+          outlook,
+          load,
+          heldNanos,
+          queueFull,
+          groups,
+          path,
+          earlyNanos);
     }
 
     long bytes() {

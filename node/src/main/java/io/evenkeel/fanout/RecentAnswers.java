@@ -30,7 +30,10 @@ final class RecentAnswers {
   private static final long KEPT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MOST_BYTES = 4 << 20;
 
-  /** What a frame was answered with, over the shares that were not refused, and from when that may be shown. */
+  /**
+   * What a frame was answered with, over the shares that were not refused, and from when that may
+   * be shown.
+   */
   record Answered(List<Share> shares, PackedAnswers answers, long dueNanos) {}
 
   /** Where an answer to a job lies among an earlier frame's. */

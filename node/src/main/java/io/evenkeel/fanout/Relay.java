@@ -130,7 +130,8 @@ public final class Relay {
             merged.leftOut(),
             merged.coverage(),
             mapWait.maps().current().version(),
-            merged.pathSince(arrivedNanos), 0)
+            merged.pathSince(arrivedNanos),
+            0)
         .withOutlook(fanOut.outlook());
   }
 }

@@ -283,7 +283,10 @@ public final class ShareServer {
                     }
                     holds.putAll(uncleared);
                     loan.answered();
-                    return new Answered(searched, answers, visit.known.dueNanos(visit.pass.earlyNanos() + nowNanos()));
+                    return new Answered(
+                        searched,
+                        answers,
+                        visit.known.dueNanos(visit.pass.earlyNanos() + nowNanos()));
                   });
         };
     return completedFuture(loan)
@@ -352,7 +355,7 @@ public final class ShareServer {
         new Coverage(List.of(), false, mapWait.redefinedBy(asOf), self),
         mapWait.maps().current().version(),
         CriticalPath.onServer(times),
- Math.max(0, answered.dueNanos() - nowNanos()));
+        Math.max(0, answered.dueNanos() - nowNanos()));
   }
 
   /** A group's shares are all allowed or all refused. */

@@ -91,7 +91,8 @@ public sealed interface PeerMessage extends Message {
    * @param promised the position up to which, as far as it knows, a read may have shown edits
    *     without waiting for every member
    */
-  record KnownCommit(@Nullable LogPoint point, long promised, @Since(TimedEdits.LEVEL) @Nullable Owed owed) {
+  record KnownCommit(
+      @Nullable LogPoint point, long promised, @Since(TimedEdits.LEVEL) @Nullable Owed owed) {
     public static final KnownCommit UNKNOWN = new KnownCommit(null, 0, null);
   }
 
@@ -181,7 +182,7 @@ public sealed interface PeerMessage extends Message {
       @Since(16) List<DeleteAge> deletes,
       @Since(Trace.LEVEL) @Nullable Sent traces,
       @Since(17) Long covered,
- @Since(TimedEdits.LEVEL) @Nullable Announcement announcement)
+      @Since(TimedEdits.LEVEL) @Nullable Announcement announcement)
       implements GroupMessage {
     public Append {
       deletes = Objects.requireNonNullElse(deletes, List.of());
@@ -245,7 +246,17 @@ public sealed interface PeerMessage extends Message {
       implements GroupMessage {
     public Progress with(long appliedPosition, @Nullable Echo newEcho) {
       return new Progress(
-          group, epoch, from, durable, appliedPosition, released, searchable, fenced, pledged, rollCall, newEcho);
+          group,
+          epoch,
+          from,
+          durable,
+          appliedPosition,
+          released,
+          searchable,
+          fenced,
+          pledged,
+          rollCall,
+          newEcho);
     }
   }
 

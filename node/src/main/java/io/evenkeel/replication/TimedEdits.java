@@ -47,7 +47,8 @@ public final class TimedEdits {
    * @param noticeNanos how far ahead it would like the leader to promise
    */
   @Since(LEVEL)
-  public record Echo(long known, long owed, long nanos, @Nullable Long yourNanos, long noticeNanos) {}
+  public record Echo(
+      long known, long owed, long nanos, @Nullable Long yourNanos, long noticeNanos) {}
 
   /**
    * What a member that is polled must show by now.

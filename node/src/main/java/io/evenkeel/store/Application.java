@@ -35,7 +35,12 @@ final class Application {
   private long replacedBytes;
 
   /** The store must show exactly that state. */
-  Application(RecordStore store, int slot, GroupState state, List<LiveEntry> entries, Overwrites overwrites) {
+  Application(
+      RecordStore store,
+      int slot,
+      GroupState state,
+      List<LiveEntry> entries,
+      Overwrites overwrites) {
     this.overwrites = overwrites;
     this.store = store;
     this.entries = entries;

@@ -54,7 +54,8 @@ public final class Overwrites {
   /** By position. One stays until it is cleared and this member's own indexes show it. */
   private final ConcurrentSkipListMap<Long, Logged> entries = new ConcurrentSkipListMap<>();
 
-  private final ConcurrentSkipListSet<Overwrite> byId = new ConcurrentSkipListSet<>(Overwrite.ORDER);
+  private final ConcurrentSkipListSet<Overwrite> byId =
+      new ConcurrentSkipListSet<>(Overwrite.ORDER);
   private final ArrayDeque<Overwrite> inOrder = new ArrayDeque<>();
 
   /** The entries up to here were applied before the log was opened, so any may overwrite any id. */

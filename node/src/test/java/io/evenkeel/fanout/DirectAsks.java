@@ -5,8 +5,10 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.PackedAnswers;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -16,10 +18,12 @@ import java.util.concurrent.CompletableFuture;
 public final class DirectAsks {
   private static final Duration WAIT = Duration.ofSeconds(5);
 
+  private final Loop loop;
   private final Calls calls;
   private long requests;
 
-  public DirectAsks(Calls calls) {
+  public DirectAsks(Loop loop, Calls calls) {
+    this.loop = loop;
     this.calls = calls;
   }
 
@@ -47,6 +51,7 @@ public final class DirectAsks {
     var ask = new Protocol.AskShares(frame, Glossary.Known.NO_COPY, shares, Hold.NONE);
     return calls
         .call(server, ask, WAIT)
+        .thenCompose(this::whenDue)
         .handle(
             (reply, _) ->
                 Optional.ofNullable(reply)
@@ -55,5 +60,11 @@ public final class DirectAsks {
                     .map(
                         got ->
                             new PackedAnswers(got.answers(), new Glossary()).read(0, plan).hits()));
+  }
+
+  private CompletableFuture<Protocol.Reply> whenDue(Protocol.Reply reply) {
+    return reply.earlyNanos() == 0
+        ? CompletableFuture.completedFuture(reply)
+        : loop.after(Duration.ofNanos(Timing.promise(reply.earlyNanos()))).thenApply(_ -> reply);
   }
 }

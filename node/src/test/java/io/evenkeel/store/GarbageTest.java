@@ -99,7 +99,8 @@ class GarbageTest {
       edits.add(new Edit.Write(listing, position == 1));
     }
     var entry = new Entry(new LogPoint(1, position), MARKS, edits, null);
-    var application = new Application(store, 0, state, List.of(LiveEntry.unanalysed(entry)), new Overwrites(0));
+    var application =
+        new Application(store, 0, state, List.of(LiveEntry.unanalysed(entry)), new Overwrites(0));
     RecordStore.writeNow(disk, application.batch());
     application.release();
     state = application.state();

@@ -163,7 +163,9 @@ class GroupSplitTest extends FilledStore {
   private static void apply(RecordStore store, int group, LiveEntry entry) {
     GroupState state = logOf(store, group).state();
     RecordStore.writeNow(
-        store.disk(), new Application(store, store.slot(group), state, List.of(entry), new Overwrites(0)).batch());
+        store.disk(),
+        new Application(store, store.slot(group), state, List.of(entry), new Overwrites(0))
+            .batch());
   }
 
   private static void split(RecordStore store) {

@@ -219,7 +219,8 @@ class HeadersTest extends FilledStore {
     GroupState state = state(store);
     var point = new LogPoint(1, state.applied().position() + 1);
     var entry = new Entry(point, state.marks(), List.of(edits), null);
-    return new Application(store, 0, state, List.of(LiveEntry.unanalysed(entry)), new Overwrites(0));
+    return new Application(
+        store, 0, state, List.of(LiveEntry.unanalysed(entry)), new Overwrites(0));
   }
 
   private static List<Disk.Step> apply(RecordStore store, Edit... edits) {

@@ -219,7 +219,7 @@ final class FollowerLink {
                 : List.of(),
             entries.isEmpty() ? null : leader.tracesFor(replica, previous.position(), sent),
             leader.releasedWithout(replica),
- announcement));
+            announcement));
   }
 
   void receive(GroupMessage message) {

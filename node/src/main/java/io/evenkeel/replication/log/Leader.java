@@ -195,7 +195,7 @@ public final class Leader implements Leading {
   @Override
   public boolean followersCanSearch(long position) {
     return needed.stream().allMatch(link -> link.searchable >= position)
- && log.overwrites().cleared() >= position;
+        && log.overwrites().cleared() >= position;
   }
 
   List<FollowerLink> needed() {
@@ -211,7 +211,9 @@ public final class Leader implements Leading {
    */
   public boolean busy() {
     for (FollowerLink link : needed) {
-      if (link.released < log.last().position() || link.answeredCall < rollCalls || link.lacksStep()) {
+      if (link.released < log.last().position()
+          || link.answeredCall < rollCalls
+          || link.lacksStep()) {
         return true;
       }
     }

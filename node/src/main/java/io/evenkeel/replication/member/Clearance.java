@@ -17,7 +17,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a read of an {@linkplain Timetable#timedAfter untimed} edit, or a cover's answer, until no member's searches count the older version.
+ * Holds a read of an {@linkplain Timetable#timedAfter untimed} edit, or a cover's answer, until no
+ * member's searches count the older version.
  *
  * <p>That is usually when the leader has every member's release. Failing that, a member whose own
  * index shows the edit asks the others, and after a grace has them refuse searches until theirs do.
@@ -109,7 +110,8 @@ public final class Clearance {
       return ShareGuard.NO;
     }
     long uncleared =
-        log.overwrites().awaited(0, searchable, entry -> share.isCoveredIn(entry, host.self.server()));
+        log.overwrites()
+            .awaited(0, searchable, entry -> share.isCoveredIn(entry, host.self.server()));
     if (uncleared == 0) {
       return ShareGuard.YES;
     }

@@ -72,9 +72,9 @@ public final class DueWaits {
     var waiter = new Waiter(position, searching, host.now());
     waiters.add(waiter);
     if (!looksSoon) {
- looksSoon = true;
- host.loop.execute(look);
-}
+      looksSoon = true;
+      host.loop.execute(look);
+    }
     return waiter.done;
   }
 

@@ -363,7 +363,18 @@ public final class Member implements GroupLog.Observer {
     long inDoubt = witnesses.knowsAll() ? 0 : doubtful;
     standing =
         new Standing(
-            log, releases, witnesses, clearance, trailing, timetable, searches, dueWaits, group.epoch(), until, reign, inDoubt);
+            log,
+            releases,
+            witnesses,
+            clearance,
+            trailing,
+            timetable,
+            searches,
+            dueWaits,
+            group.epoch(),
+            until,
+            reign,
+            inDoubt);
   }
 
   /** After a restart the map here can be older than the log, which must not be led back. */

@@ -1,10 +1,8 @@
 package io.evenkeel.replication.member;
 
 import io.evenkeel.replication.Timing;
-import io.evenkeel.store.Change;
 import io.evenkeel.store.IndexProgress;
 import java.util.ArrayDeque;
-import java.util.List;
 
 /**
  * Decides when this member lets writes be acknowledged, and knows which of those its index may

@@ -44,8 +44,8 @@ public record Standing(
   }
 
   /**
-   * Completes with whether the edits up to a committed position came to be shown by every search
-   * in time. Call it on the loop.
+   * Completes with whether the edits up to a committed position came to be shown by every search in
+   * time. Call it on the loop.
    */
   public CompletableFuture<Boolean> awaitShown(long position) {
     return ShareGuard.both(

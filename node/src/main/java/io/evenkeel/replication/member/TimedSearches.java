@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
  * ask.
  *
  * <p>A member is <em>in doubt</em> if its promise has run out, and its log has an edit of the share
- * that it would leave out. Two members know of every edit that has been shown, so a poll of all
- * the others but one settles that.
+ * that it would leave out. Two members know of every edit that has been shown, so a poll of all the
+ * others but one settles that.
  */
 public final class TimedSearches {
   private static final Duration INDEX_WAIT = Duration.ofNanos(Timing.INDEX_WAIT);

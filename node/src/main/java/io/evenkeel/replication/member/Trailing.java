@@ -6,14 +6,12 @@ import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.Overwrites.Logged;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether an index that lacks an {@linkplain Timetable#timedAfter untimed} edit in its member's log may be searched. Any thread may
- * ask.
+ * Decides whether an index that lacks an {@linkplain Timetable#timedAfter untimed} edit in its
+ * member's log may be searched. Any thread may ask.
  *
  * <p>An owner shows an edit as soon as its index has it, and tells nobody. So a <em>cover</em> must
  * learn whether the edit is committed, and if so wait for its own index.
@@ -94,7 +92,8 @@ public final class Trailing {
     }
 
     private CompletableFuture<Boolean> asOwner(long position) {
-      return polls.heardSince(epoch, askedNanos - TRUST)
+      return polls
+          .heardSince(epoch, askedNanos - TRUST)
           .thenCompose(
               heard ->
                   heard || position > log.committed()
@@ -106,7 +105,8 @@ public final class Trailing {
       if (position <= log.committed()) {
         return goals.await(share, position);
       }
-      return polls.heardSince(epoch, askedNanos)
+      return polls
+          .heardSince(epoch, askedNanos)
           .thenCompose(
               heard ->
                   heard || position <= log.committed()

@@ -96,7 +96,10 @@ public final class Witnesses {
   /** What to tell a member that polls. A log that replaced another may know less than that did. */
   public KnownCommit testify() {
     return traced
-        ? new KnownCommit(log.pointAt(log.committed()), member.clearance().promised(), member.timetable().testify())
+        ? new KnownCommit(
+            log.pointAt(log.committed()),
+            member.clearance().promised(),
+            member.timetable().testify())
         : KnownCommit.UNKNOWN;
   }
 

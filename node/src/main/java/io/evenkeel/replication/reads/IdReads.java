@@ -6,7 +6,6 @@ import io.evenkeel.replication.ClientMessage.ReadReply;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Wanted;
 import io.evenkeel.replication.cache.ServerCache;
-import io.evenkeel.replication.member.Clearance;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Standing;
 import io.evenkeel.runtime.Address;
@@ -30,10 +29,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Answers one message's reads by id. A version that is asked for by name needs no lease. Any other
- * read, or one of a version that is gone, gets the newest that a search would: from the store, and for ids with a write
- * of unknown fate, after a poll of the other members. An edit that is not yet due follows in a
- * second reply, so that it holds up no other id. It passes from thread to thread, and is on one at
- * a time.
+ * read, or one of a version that is gone, gets the newest that a search would: from the store, and
+ * for ids with a write of unknown fate, after a poll of the other members. An edit that is not yet
+ * due follows in a second reply, so that it holds up no other id. It passes from thread to thread,
+ * and is on one at a time.
  */
 final class IdReads {
   private static final Logger LOG = LoggerFactory.getLogger(IdReads.class);

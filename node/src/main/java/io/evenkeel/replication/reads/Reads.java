@@ -20,10 +20,8 @@ import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.cache.ServerCache;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
-import io.evenkeel.replication.member.SearchedShare;
 import io.evenkeel.replication.member.Standing;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.store.Cut;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.Listing;
@@ -34,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads by id, scans and the share guard from any thread, under this server's leases. */
@@ -228,7 +225,10 @@ public final class Reads implements ShareGuard {
     GroupLog log = standing.log();
     long awaited =
         page.listings().stream()
-            .mapToLong(listing -> log.overwrites().awaited(listing.indexId(), listing.hash(), listing.id(), log.committed()))
+            .mapToLong(
+                listing ->
+                    log.overwrites()
+                        .awaited(listing.indexId(), listing.hash(), listing.id(), log.committed()))
             .max()
             .orElse(0);
     return host.onLoop(() -> standing.awaitShown(awaited))

@@ -11,6 +11,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.cluster.RaceHistory.Look;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
@@ -51,7 +52,8 @@ final class ShareSearches {
     this.tally = tally;
     this.index = index;
     this.indexId = indexId;
-    asks = new DirectAsks(cluster.world.boot(new Address("searcher", 1)).calls());
+    SimNode node = cluster.world.boot(new Address("searcher", 1));
+    asks = new DirectAsks(node, node.calls());
     recent.add(cluster.map());
   }
 
