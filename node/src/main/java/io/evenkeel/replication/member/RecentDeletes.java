@@ -56,7 +56,10 @@ public final class RecentDeletes {
     /** One that stands for both. */
     private Delete or(Delete other) {
       GroupTime both = date == null || other.date == null ? null : date.orLater(other.date);
-      return (askedNanos - other.askedNanos > 0 ? this : other).with(both, DeleteQuery.ANY);
+      boolean younger = askedNanos - other.askedNanos > 0;
+      // An age can be off by a message's delay, and its router's writes go by the last alone.
+      Delete last = (date == null || other.date == null ? younger : date.nanos() > other.date.nanos()) ? this : other;
+      return new Delete(indexId, younger ? askedNanos : other.askedNanos, last.router, last.routerNanos, both, DeleteQuery.ANY);
     }
 
     private DeleteAge age(long nowNanos, @Nullable DeleteQuery told) {
