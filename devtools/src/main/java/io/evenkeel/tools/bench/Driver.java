@@ -32,7 +32,7 @@ public final class Driver implements AutoCloseable {
     this.sampleSize = sampleSize;
     var ledger = new WriteTimes(corpus.size());
     client = new SearchClient(target.endpoint(), target::searchPath);
-    oracle = new Oracle(corpus, ledger);
+    oracle = new Oracle(corpus, ledger, target.isOpenSearch());
     feed = new WriteFeed(target, corpus, part, client, ledger);
     // A later run on the same index must not replay searches that the cluster has cached.
     searchSeed = corpus.seed() + (feed.resume() << 20);

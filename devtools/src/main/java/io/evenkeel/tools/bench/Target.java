@@ -85,6 +85,10 @@ public final class Target implements AutoCloseable {
     return "/" + Request.escape(index) + rest;
   }
 
+  boolean isOpenSearch() {
+    return isOpenSearch;
+  }
+
   /** A user keeps to one preference, or OpenSearch's replicas would show old after new. */
   String searchPath(int user) {
     return path("/_search?preference=user-" + user)

@@ -24,20 +24,26 @@ final class ExpectedOrder {
   /** A word that nearly every listing holds weighs almost nothing, and that little is noise. */
   private static final double NEGLIGIBLE_SCORE = 0.02;
 
+  private final boolean excusesRareWords;
   private final Field title;
   private final Field description;
 
-  private ExpectedOrder(int ranks) {
+  private ExpectedOrder(int ranks, boolean excusesRareWords) {
+    this.excusesRareWords = excusesRareWords;
     title = new Field(ranks);
     description = new Field(ranks);
   }
 
   static ExpectedOrder of(Corpus corpus) {
+    return of(corpus, true);
+  }
+
+  static ExpectedOrder of(Corpus corpus, boolean excusesRareWords) {
     return LongStream.range(0, corpus.size())
         .parallel()
         .mapToObj(corpus::job)
         .collect(
-            () -> new ExpectedOrder(corpus.spelling().size()),
+            () -> new ExpectedOrder(corpus.spelling().size(), excusesRareWords),
             ExpectedOrder::add,
             ExpectedOrder::addAll);
   }
@@ -56,7 +62,7 @@ final class ExpectedOrder {
     if (search.order() != Search.Order.RELEVANCE) {
       return first >= second;
     }
-    boolean rare = search.scored().stream().anyMatch(this::hasRare);
+    boolean rare = excusesRareWords && search.scored().stream().anyMatch(this::hasRare);
     return first + NEGLIGIBLE_SCORE >= second * (1 - (rare ? RARE_WORD_TOLERANCE : TOLERANCE));
   }
 

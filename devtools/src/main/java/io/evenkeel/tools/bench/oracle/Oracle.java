@@ -14,12 +14,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks every answer quickly, and a sample of them exactly. */
 public final class Oracle {
+  /** It goes by the counts as loaded, which a run's writes soon change in a smaller corpus. */
+  private static final long FEWEST_FOR_STEADY_COUNTS = 100_000;
+
   private final Corpus corpus;
+  private final boolean countsByShard;
   private final Writes writes;
   private final WriteTimes ledger;
   private @Nullable ExpectedOrder ranking;
 
   public Oracle(Corpus corpus, WriteTimes ledger) {
+    this(corpus, ledger, false);
+  }
+
+  /** An engine that counts words by shard is allowed more in the weights of rare ones. */
+  public Oracle(Corpus corpus, WriteTimes ledger, boolean countsByShard) {
+    this.countsByShard = countsByShard;
     this.corpus = corpus;
     this.writes = new Writes(corpus);
     this.ledger = ledger;
@@ -124,7 +134,7 @@ public final class Oracle {
 
   private synchronized ExpectedOrder ranking() {
     if (ranking == null) {
-      ranking = ExpectedOrder.of(corpus);
+      ranking = ExpectedOrder.of(corpus, countsByShard || corpus.size() < FEWEST_FOR_STEADY_COUNTS);
     }
     return ranking;
   }

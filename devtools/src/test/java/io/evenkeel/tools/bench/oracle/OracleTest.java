@@ -53,6 +53,12 @@ class OracleTest {
   }
 
   @Test
+  void aRareWordsWeightIsExcusedOnlyOnRequest() {
+    assertThat(RANKING.mayPrecede(BEST, 8, 10)).isTrue();
+    assertThat(ExpectedOrder.of(CORPUS, false).mayPrecede(BEST, 8, 10)).isFalse();
+  }
+
+  @Test
   void passesModelAnswersOfEveryShape() {
     var model = new ModelAnswers(CORPUS);
     var searches = new Searches(CORPUS, Searches.Mix.FULL, 1);
