@@ -15,6 +15,8 @@ final class DynamicFields implements ListingReader.UnknownFields {
   private static final DateFormat ISO = DateFormat.of("strict_date_optional_time");
   private static final String SLASHED = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd";
 
+  private static final Set<String> READING_ARRAYS = Set.of("geo_point", "knn_vector", "completion");
+
   private final boolean detectDates;
   private final DynamicTemplates templates;
 
@@ -49,7 +51,7 @@ final class DynamicFields implements ListingReader.UnknownFields {
   }
 
   private void infer(String parent, String name, JsonNode value) {
-    if (value.isArray()) {
+    if (value.isArray() && !isOneValue(Mapped.join(parent, name), value)) {
       value.forEach(element -> infer(parent, name, element));
     } else if (!SourceWalker.isNothing(value)) {
       String path = Mapped.join(parent, name);
@@ -76,8 +78,14 @@ final class DynamicFields implements ListingReader.UnknownFields {
     }
   }
 
+  /** Whether a template for objects gives the field a type that reads this array whole. */
+  private boolean isOneValue(String path, JsonNode array) {
+    ObjectNode given = array.isEmpty() ? null : templates.mappingOf(path, "object");
+    return given != null && READING_ARRAYS.contains(MappingMerge.typeOf(given));
+  }
+
   private void describe(JsonNode value, ObjectNode mapping) {
-    if (value.isObject()) {
+    if (value.isContainerNode()) {
       mapping.put("type", "object");
     } else if (value.isBoolean()) {
       mapping.put("type", "boolean");

@@ -8,6 +8,7 @@ import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.DateMath;
+import io.evenkeel.schema.value.NumberKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -68,7 +69,11 @@ final class RangeQueries {
           case FieldType.Date _ -> numbers(path, lower, upper, dates::parse);
           default -> throw ValueQueries.needsItsOwnQuery(field);
         };
-    return ofSpans ? Spans.related(matching, relation) : matching;
+    if (!ofSpans) {
+      return matching;
+    }
+    boolean ints = ends instanceof FieldType.Numeric type && type.kind() == NumberKind.INTEGER;
+    return Spans.related(ints ? Spans.inInts(matching, relation) : matching, relation);
   }
 
   private static Bound bound(

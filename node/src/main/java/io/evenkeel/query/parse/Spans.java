@@ -36,6 +36,22 @@ final class Spans {
         List.of(path), Nodes.bool(List.of(), List.of(), ends, List.of(), 0), Node.Nested.Mode.NONE);
   }
 
+  /** An open end is stored as a long's limit, which in a range of ints stands for an int's. */
+  static Node inInts(Node span, Relation relation) {
+    if (!(span instanceof Node.NumberRange(String path, long min, long max))) {
+      return span;
+    } else if (relation == Relation.CONTAINS) {
+      return new Node.NumberRange(
+          path,
+          min == Long.MIN_VALUE ? Integer.MIN_VALUE : min,
+          max == Long.MAX_VALUE ? Integer.MAX_VALUE : max);
+    }
+    return new Node.NumberRange(
+        path,
+        min <= Integer.MIN_VALUE ? Long.MIN_VALUE : min,
+        max >= Integer.MAX_VALUE ? Long.MAX_VALUE : max);
+  }
+
   static Node holdingAny(ParseContext context, String path, List<String> values) {
     List<Node> choices = new ArrayList<>();
     for (String value : values) {

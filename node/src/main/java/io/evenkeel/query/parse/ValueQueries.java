@@ -188,7 +188,7 @@ final class ValueQueries {
   Node exists(String pattern) {
     Mapped.Leaf exact = context.schema().field(pattern);
     if (exact != null) {
-      return context.used(exact).searchable() ? exists(exact) : Node.NONE;
+      return showsExistence(context.used(exact)) ? exists(exact) : Node.NONE;
     } else if (MetadataFields.isOnEveryListing(pattern)) {
       return Node.ALL;
     }
@@ -196,12 +196,17 @@ final class ValueQueries {
 
     List<Node> fields = new ArrayList<>();
     for (Mapped.Leaf field : context.schema().leaves()) {
-      if (field.searchable() && new Glob(pattern).covers(field.path())) {
+      if (showsExistence(field) && new Glob(pattern).covers(field.path())) {
         context.countClause();
         fields.add(exists(context.used(field)));
       }
     }
     return Nodes.anyOf(fields);
+  }
+
+  /** A range that is not indexed has doc values in OpenSearch, and is kept here too. */
+  private static boolean showsExistence(Mapped.Leaf field) {
+    return field.searchable() || field.type() instanceof FieldType.Range;
   }
 
   private static Node exists(Mapped.Leaf field) {

@@ -58,8 +58,17 @@ public final class RecentDeletes {
       GroupTime both = date == null || other.date == null ? null : date.orLater(other.date);
       boolean younger = askedNanos - other.askedNanos > 0;
       // An age can be off by a message's delay, and its router's writes go by the last alone.
-      Delete last = (date == null || other.date == null ? younger : date.nanos() > other.date.nanos()) ? this : other;
-      return new Delete(indexId, younger ? askedNanos : other.askedNanos, last.router, last.routerNanos, both, DeleteQuery.ANY);
+      Delete last =
+          (date == null || other.date == null ? younger : date.nanos() > other.date.nanos())
+              ? this
+              : other;
+      return new Delete(
+          indexId,
+          younger ? askedNanos : other.askedNanos,
+          last.router,
+          last.routerNanos,
+          both,
+          DeleteQuery.ANY);
     }
 
     private DeleteAge age(long nowNanos, @Nullable DeleteQuery told) {

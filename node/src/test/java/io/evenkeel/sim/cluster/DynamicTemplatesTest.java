@@ -85,6 +85,24 @@ class DynamicTemplatesTest {
         });
   }
 
+  @Test
+  void aRuleForObjectsThatMakesPointsTakesAPairOfNumbers() {
+    play(
+        run -> {
+          run.ok(
+              "PUT",
+              "/new",
+              """
+              {'mappings': {'dynamic_templates': [{'points':
+                {'match': 'at*', 'match_mapping_type': 'object', 'mapping': {'type': 'geo_point'}}}]}}""");
+
+          run.ok(Caller.LOCAL, "PUT /new/_doc/1 {'at': [-1.5, 53.8], 'rates': [1.5, 2.5]}");
+
+          assertThat(typeOf(run, "at")).isEqualTo("geo_point");
+          assertThat(typeOf(run, "rates")).isEqualTo("float");
+        });
+  }
+
   private static String typeOf(BackupScript run, String field) {
     return mappings(run).at("/properties/" + field + "/type").asText();
   }

@@ -152,6 +152,33 @@ class TypedSearchesTest {
         });
   }
 
+  @Test
+  void anOpenEndOfIntsIsTheLargestIntAndARangeExistsThoughItIsNotIndexed() {
+    play(
+        run -> {
+          run.ok(
+              "PUT",
+              "/new",
+              "{'mappings': {'properties': {'pay': {'type': 'integer_range'}, 'age': {'type': 'long_range', 'index': false}}}}");
+          run.ok(
+              Caller.LOCAL,
+              "PUT /new/_doc/1 {'title': 'Vet', 'pay': {'gte': 10}, 'age': {'gte': 18}}");
+          run.ok(
+              Caller.LOCAL,
+              "PUT /new/_doc/2?refresh {'title': 'Cook', 'pay': {'gte': 10, 'lte': 2147483647}}");
+          run.ok("POST", "/new/_refresh", "");
+
+          for (String span :
+              List.of(
+                  "'lte': 2147483647, 'relation': 'within'", "'gte': 20, 'relation': 'contains'")) {
+            assertThat(titles(run, "'query': {'range': {'pay': {" + span + "}}}"))
+                .as(span)
+                .containsExactlyInAnyOrder("Vet", "Cook");
+          }
+          assertThat(titles(run, "'query': {'exists': {'field': 'age'}}")).containsExactly("Vet");
+        });
+  }
+
   private static void fill(BackupScript run, String settings, String mapping, String... titles) {
     run.ok(
         "PUT",
