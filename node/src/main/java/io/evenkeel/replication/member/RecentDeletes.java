@@ -59,7 +59,7 @@ public final class RecentDeletes {
       boolean younger = askedNanos - other.askedNanos > 0;
       // An age can be off by a message's delay, and its router's writes go by the last alone.
       Delete last =
-          (date == null || other.date == null ? younger : date.nanos() > other.date.nanos())
+          ((date == null || other.date == null) ? younger : date.nanos() > other.date.nanos())
               ? this
               : other;
       return new Delete(
