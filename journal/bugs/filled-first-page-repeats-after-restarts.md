@@ -13,5 +13,6 @@ Kind: wrong answer
 
 **Cost.** A client that has read a later page, and goes back to a first page that has lost a listing, gets that 409 too. 0.3.0 gave it a short page.
 
-The note is only in memory, so the second page still repeated listings if every keeper and the router had restarted. The id now names the keepers' runs at its start. Once most of those have ended, a page is a 409 if a listing ahead of it has been written, and so is a first page with a gap.
-Storing the note with the view would spare those refusals, but changes the record store's format. `PointsInTimeTest.norOnceEveryNodeHasRestarted`.
+The note was only in memory, so the second page still repeated listings if every keeper and the router had restarted. Each keeper now writes its last 10,000 such notes to the file `page-notes` in its data folder, before it answers. So the first later page of a search waits for an fsync.
+We first refused every page behind a written listing once most keepers had restarted. That needs no file, but refused pages that had lost nothing, which two tests forbid.
+The note is still lost if all three keepers are replaced, and the routers restart, between the two pages. Storing it with the view would end that, but changes the record store's format. `PointsInTimeTest.norOnceEveryNodeHasRestarted`.

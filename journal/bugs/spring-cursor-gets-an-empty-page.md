@@ -19,4 +19,4 @@ A listing that leaves after its page was read still costs nothing, so a client t
 
 **Test.** `PointsInTimeTest.aFirstPageIsFullThoughItHasAFrom`, `noPageByFromRepeatsWhatFilledTheFirst` and `eachListingKeepsItsPositionAsOthersLeaveAndComeBack`. `ScrollSimulationTest.soDoesAPointInTimeThatIsPagedByFrom` goes on by cursor after a 409.
 
-**Cost.** A 409 where 0.3.0 gave a short page. A second search for a first page with a gap, and a call to the keepers for each later page by `from`. The note is in memory, so [restarts cost more 409s](filled-first-page-repeats-after-restarts.md).
+**Cost.** A 409 where 0.3.0 gave a short page. A second search for a first page with a gap, and a call to the keepers for each later page by `from`. The keepers [write the note to disk](filled-first-page-repeats-after-restarts.md).

@@ -10,8 +10,10 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.wire.Hashes;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * that is kept. Thread-safe.
  */
 public final class KeptNotes {
+  /** A small note whose key begins so outlasts the keepers' restarts. */
+  public static final String LASTING = "from ";
+
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** A note that is in use is told again this often, so that it is not the next to be dropped. */
@@ -95,17 +100,27 @@ public final class KeptNotes {
   }
 
   /** Makes this server remember what it is told. */
-  static void serve(Calls calls) {
+  static void serve(Loop loop, Calls calls, Path file) {
     var kept = new Memory();
+    var lasting = new NoteFile(loop, file);
     calls.serve(
         Exchange.class,
         Runnable::run,
         exchange ->
-            completedFuture(
-                new Known(
-                    exchange.note == null
-                        ? kept.get(exchange.key)
-                        : kept.offer(exchange.key, exchange.note))));
+            exchange.key.startsWith(LASTING)
+                ? completedFuture(exchange).thenComposeAsync(_ -> answer(exchange, lasting), loop)
+                : completedFuture(
+                    new Known(
+                        exchange.note == null
+                            ? kept.get(exchange.key)
+                            : kept.offer(exchange.key, exchange.note))));
+  }
+
+  private static CompletableFuture<Known> answer(Exchange exchange, NoteFile lasting) {
+    byte[] older = lasting.get(exchange.key);
+    return older == null && exchange.note != null
+        ? lasting.add(exchange.key, exchange.note).thenApply(_ -> new Known(null))
+        : completedFuture(new Known(Arrays.equals(older, exchange.note) ? null : older));
   }
 
   /**
@@ -162,19 +177,6 @@ public final class KeptNotes {
       told.put(telling, reply);
     }
     return reply;
-  }
-
-  /** Names the present runs of the keepers, for {@link #mayHaveLostNotesSince}. */
-  public List<Integer> keeperRuns() {
-    return keepers.now().stream()
-        .map(keeper -> Long.hashCode(31 * keeper.bootId() + keeper.id()))
-        .toList();
-  }
-
-  /** Whether most keepers have restarted or been replaced since those ran. */
-  public boolean mayHaveLostNotesSince(List<Integer> runs) {
-    List<Integer> present = keeperRuns();
-    return 2 * present.stream().filter(runs::contains).count() <= present.size();
   }
 
   /** The note of a key. Fails with a 503 if a keeper that might know it did not say. */

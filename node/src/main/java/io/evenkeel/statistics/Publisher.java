@@ -199,7 +199,7 @@ public final class Publisher {
           }
           return byEdition;
         };
-    KeptNotes.serve(calls);
+    KeptNotes.serve(loop, calls, indexFolder.resolveSibling("page-notes"));
     calls.serve(
         Fetch.class,
         loop,

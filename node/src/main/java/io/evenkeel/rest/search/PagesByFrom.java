@@ -1,13 +1,8 @@
 package io.evenkeel.rest.search;
 
-import static java.util.stream.Collectors.toSet;
-
-import io.evenkeel.query.result.Hit;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.KeptNotes;
-import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -20,16 +15,11 @@ import java.util.function.Supplier;
  * Every method blocks.
  *
  * @param key names the point in time and the search
- * @param keeperRuns those of the point in time's start
  * @param byPosition runs the search with gaps
  * @param filled runs it without
  */
 record PagesByFrom(
-    KeptNotes notes,
-    String key,
-    List<Integer> keeperRuns,
-    Supplier<SearchResult> byPosition,
-    Supplier<SearchResult> filled) {
+    KeptNotes notes, String key, Supplier<SearchResult> byPosition, Supplier<SearchResult> filled) {
   private static final byte[] FILLED = {1};
   private static final byte[] LATER = {2};
   private static final String LEFT =
@@ -42,34 +32,15 @@ record PagesByFrom(
     long positions = page.merged().total() - from;
     boolean whole = page.page().size() >= Math.min(size, positions);
     if (from == 0 && !whole) {
-      requireNotesKept();
       requireOnly(FILLED);
       return filled.get();
     } else if (from > 0 && positions > 0) {
       if (!whole && positions > size) {
         throw refusal(LEFT);
       }
-      if (hasVacancyBefore(from, page)) {
-        requireNotesKept();
-      }
       requireOnly(LATER);
     }
     return page;
-  }
-
-  /** Whether a listing of an earlier page has been written, and so may have been a gap in it. */
-  private static boolean hasVacancyBefore(int from, SearchResult page) {
-    List<Hit> hits = page.merged().hits();
-    Set<String> earlier =
-        Hit.onePerListing(hits).stream().limit(from).map(Hit::id).collect(toSet());
-    return hits.stream().anyMatch(hit -> hit.isVacancy() && earlier.contains(hit.id()));
-  }
-
-  private void requireNotesKept() {
-    if (notes.mayHaveLostNotesSince(keeperRuns)) {
-      throw refusal(
-          "a listing of this point in time has been written, and servers have restarted since its start");
-    }
   }
 
   private void requireOnly(byte[] kind) {

@@ -27,6 +27,7 @@ import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
+import io.evenkeel.statistics.KeptNotes;
 import io.evenkeel.statistics.Statistics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,7 +48,6 @@ public record PointsInTime(Searcher searcher) {
   private static final String PATH = "/_search/point_in_time";
   private static final String KEEP_ALIVE = "keep_alive";
   private static final String STATISTICS = "statistics";
-  private static final String KEEPERS = "keepers";
 
   /** Its searches have no order, so the longest time that any of them asks for holds. */
   private static final long TURN = 1;
@@ -86,7 +86,6 @@ public record PointsInTime(Searcher searcher) {
     OpenIndex index = selected.getFirst();
     int statistics = searcher.service().weights().newest(index.info()).join().version();
     ObjectNode place = Json.object().put("keep", keepMillis).put(STATISTICS, statistics);
-    scrolls().ids().notes().keeperRuns().forEach(place.putArray(KEEPERS)::add);
     PinnedCursor.noteHistory(searcher.coordination().map(), place);
     PinnedView view =
         views()
@@ -159,8 +158,7 @@ public record PointsInTime(Searcher searcher) {
         byFrom
             ? new PagesByFrom(
                     scrolls().ids().notes(),
-                    "from %x %x".formatted(view.id(), matches.meaningIn(index)),
-                    place.path(KEEPERS).valueStream().map(JsonNode::asInt).toList(),
+                    KeptNotes.LASTING + "%x %x".formatted(view.id(), matches.meaningIn(index)),
                     () -> page(matches, weights, view, true, request.permit()),
                     filled)
                 .page()
