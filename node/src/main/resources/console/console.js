@@ -102,7 +102,7 @@ function stateOf(server, silent) {
   if (silent.has(server.name)) {
     return "silent";
   }
-  if (server.filling) {
+  if (server.filling || server.returning) {
     return "filling";
   }
   return server.in_sync_groups < server.groups ? "catching-up" : "up";

@@ -188,11 +188,10 @@ final class StatusCommand implements Runnable {
   }
 
   private static String stateOf(JsonNode server) {
-    return server.path("filling").asBoolean()
-        ? "filling"
-        : server.path("retired").asBoolean()
-            ? "retired"
-            : server.path("state").asText().toLowerCase(Locale.ROOT);
+    return Stream.of("returning", "filling", "retired")
+        .filter(mark -> server.path(mark).asBoolean())
+        .findFirst()
+        .orElse(server.path("state").asText().toLowerCase(Locale.ROOT));
   }
 
   private static boolean isHealthy(JsonNode server) {

@@ -22,18 +22,17 @@ class ReturningServerIT {
 
   /** The other three have all of the word, so one has at least 1.33x the mean of four. */
   @Test
-  void aWordThatCameWhileItWasAwayIsLevelBeforeItJoinsAnyGroup() {
+  void aWordThatCameWhileItWasAwayIsLevelBeforeItTakesItsSharesOver() {
     try (TestCluster cluster = TestCluster.start(SERVERS.size(), 1)) {
       cluster.send("PUT", "/jobs", MAPPING).orThrow();
       cluster.local().node("server-3").kill();
       assertThat(Wait.until(Duration.ofMinutes(1), () -> isDown(cluster, "server-3"))).isTrue();
       TaggedListings.write(
           cluster, IntStream.range(0, LISTINGS).mapToObj(Integer::toString).toList(), "nurse");
-      int wholeWithoutIt = wholeGroups(cluster);
 
       var started = CompletableFuture.runAsync(() -> cluster.local().start("server-3"));
       long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
-      while (wholeGroups(cluster) == wholeWithoutIt) {
+      while (!hasTakenOver(status(cluster))) {
         assertThat(System.nanoTime() - deadline).as("time left to join").isNegative();
       }
       JsonNode nurses = cluster.send("GET", "/_evenkeel/balance?word=nurse", "").orThrow().json();
@@ -51,8 +50,12 @@ class ReturningServerIT {
     return cluster.send("GET", "/_evenkeel/status", "").orThrow().json();
   }
 
-  private static int wholeGroups(TestCluster cluster) {
-    return status(cluster).requiredAt("/groups/whole").asInt();
+  private static boolean hasTakenOver(JsonNode status) {
+    return status.requiredAt("/groups/whole").equals(status.requiredAt("/groups/total"))
+        && status
+            .path("servers")
+            .valueStream()
+            .noneMatch(server -> server.required("returning").asBoolean());
   }
 
   private static boolean isDown(TestCluster cluster, String name) {

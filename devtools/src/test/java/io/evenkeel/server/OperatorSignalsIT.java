@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.net.FreeAddresses;
 import io.evenkeel.runtime.Wait;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
@@ -78,7 +77,6 @@ class OperatorSignalsIT {
   }
 
   @Test
-  @KnownBug(value = "drain-of-an-absent-server-is-forgotten", failsAt = "it is back")
   void aServerThatWasDrainedWhileFrozenStaysOut() {
     try (TestCluster cluster = TestCluster.start(4, 1)) {
       cluster.local().node("server-3").pause();

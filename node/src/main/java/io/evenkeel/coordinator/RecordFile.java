@@ -27,9 +27,12 @@ import org.slf4j.LoggerFactory;
  * lack any number of committed entries.
  */
 final class RecordFile {
-  static final int FORMAT = 17;
+  static final int FORMAT = 18;
 
-  /** What is written while the cluster's feature level is below {@link #FORMAT}. */
+  /** From this one on, a file's format is the feature level at which it was written. */
+  static final int FIRST_LEVEL_FORMAT = 17;
+
+  /** What is written while the cluster's feature level is below that. */
   static final int FORMER_FORMAT = 9;
 
   /** It lacks some commands. Its one optional index has the same bytes as a list of none or one. */
@@ -98,8 +101,8 @@ final class RecordFile {
     if (format.isEmpty()) {
       return damagedAt(0);
     }
-    if (format.getAsInt() == FORMAT) {
-      level.raise(FORMAT);
+    if (format.getAsInt() >= FIRST_LEVEL_FORMAT) {
+      level.raise(format.getAsInt());
     }
     long good = start.position();
     for (MemorySegment payload;
@@ -144,10 +147,12 @@ final class RecordFile {
     if (in.getInt() != checksum(header(MAGIC, format))) {
       return OptionalInt.empty();
     }
-    if (format < OLDEST_FORMAT || (format > FORMER_FORMAT && format != FORMAT)) {
+    if (format < OLDEST_FORMAT
+        || (format > FORMER_FORMAT && format < FIRST_LEVEL_FORMAT)
+        || format > FORMAT) {
       throw new IllegalStateException(
-          "%s has format %d, and this release reads only formats %d to %d, and %d."
-              .formatted(disk, format, OLDEST_FORMAT, FORMER_FORMAT, FORMAT));
+          "%s has format %d, and this release reads only formats %d to %d, and %d to %d."
+              .formatted(disk, format, OLDEST_FORMAT, FORMER_FORMAT, FIRST_LEVEL_FORMAT, FORMAT));
     }
     return OptionalInt.of(format);
   }
@@ -167,7 +172,9 @@ final class RecordFile {
   }
 
   private int currentFormat() {
-    return level.current() >= FORMAT ? FORMAT : FORMER_FORMAT;
+    return level.current() >= FIRST_LEVEL_FORMAT
+        ? Math.min(level.current(), FORMAT)
+        : FORMER_FORMAT;
   }
 
   /** Returns them as it has written them. */

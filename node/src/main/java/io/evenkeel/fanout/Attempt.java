@@ -141,6 +141,7 @@ final class Attempt {
       int first = gather.standIns.getOrDefault(share, share.owner());
       if (mayAsk(peers.address(first), share)
           && map.serves(first, map.group(share.group()))
+          && !isCovered(first, map.group(share.group()), map)
           && !isAvoided(first)) {
         byServer.computeIfAbsent(first, _ -> new ArrayList<>()).add(share);
       } else {
@@ -208,7 +209,9 @@ final class Attempt {
           isAvoided(server)
               || peers.hasStopped(address)
               || (server == share.owner() && gather.standIns.containsKey(share));
-      int rank = (unfit ? 2 : 0) + (map.serves(server, group) ? 0 : 1);
+      int rank =
+          (unfit ? 3 : 0)
+              + (!map.serves(server, group) ? 2 : isCovered(server, group, map) ? 1 : 0);
       boolean better = rank < bestRank || (rank == bestRank && quickest.compare(server, best) < 0);
       if (better
           && !isSpared(server, share, map)
@@ -258,6 +261,11 @@ final class Attempt {
   private Comparator<Integer> quickest(Share share, Schedule schedule, CoverChoice covers) {
     Comparator<Integer> ownerFirst = comparing(server -> server != share.owner());
     return gather.hold.isNone() ? ownerFirst.thenComparing(schedule.soonest(covers)) : ownerFirst;
+  }
+
+  /** A {@link Hold} stays with the owner, which would take the share back in the middle of it. */
+  private boolean isCovered(int server, Group group, ClusterMap map) {
+    return map.isCovered(server, group) && gather.hold.isNone();
   }
 
   private boolean isAvoided(int server) {

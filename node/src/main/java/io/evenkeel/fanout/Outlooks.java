@@ -6,6 +6,7 @@ import static java.util.Comparator.comparingInt;
 import com.carrotsearch.hppc.IntHashSet;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.runtime.Tunable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,7 +61,10 @@ final class Outlooks {
     ClusterMap map = peers.map();
     var serving = new IntHashSet();
     for (Share share : range.shares()) {
-      if (!serving.contains(share.owner()) && map.serves(share.owner(), map.group(share.group()))) {
+      Group group = map.group(share.group());
+      if (!serving.contains(share.owner())
+          && map.serves(share.owner(), group)
+          && !map.isCovered(share.owner(), group)) {
         serving.add(share.owner());
       }
     }

@@ -33,6 +33,11 @@ public record ClusterMap(
     @Since(9) Map<String, String> registry,
     @Since(9) Growth growth) {
 
+  /**
+   * The layout in which servers store a map. It lacks only which of them are returning or drained.
+   */
+  public static final int KEPT_LEVEL = 17;
+
   static final String LEVEL_ENTRY = "feature-level";
 
   private static final int RETURNED_HOLDERS_LEVEL = 16;
@@ -230,6 +235,16 @@ public record ClusterMap(
   public boolean serves(int server, Group group) {
     ServerInfo info = server(server);
     return info.live() && group.inSync().contains(info.replica());
+  }
+
+  /**
+   * Whether searches of the group should pass the server over, because it is returning and another
+   * can answer. One that is filling too does not count, or after a whole restart the first to be
+   * ready would answer for all.
+   */
+  public boolean isCovered(int server, Group group) {
+    return server(server).isReturning()
+        && serving(group).stream().anyMatch(other -> other != server && !server(other).filling());
   }
 
   /** The servers that {@linkplain #serves serve} the group, be they members or leaving. */

@@ -210,6 +210,10 @@ public sealed interface Command {
   /** Ends the filling of that run of a server. */
   record Filled(Replica replica) implements Command {}
 
+  /** Ends the return of a server, unless it has come back into another group since that version. */
+  @Since(ServerInfo.RETURNS_LEVEL)
+  record TakeOver(int server, long returnedAt) implements Command {}
+
   /** Adds words to the pinned ones, and removes others. */
   record ChangePins(List<String> pin, List<String> unpin) implements Order {}
 

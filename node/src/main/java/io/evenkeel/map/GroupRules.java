@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  * provably stopped.
  */
 final class GroupRules {
+  private static final int FIRST_SEAT_FILLS_LEVEL = 18;
+
   private final Draft draft;
   private final SortedMap<Integer, Long> membersChangedAt;
 
@@ -139,7 +141,7 @@ final class GroupRules {
         .filter(replica -> !group.inSync().contains(replica))
         .map(Replica::server)
         .filter(group.owners()::contains)
-        .forEach(server -> draft.put(draft.server(server).withFilling(true)));
+        .forEach(this::returned);
     boolean writable = draft.machinesOf(servers) >= 2;
     if (writable && replacesMostHolders(group, servers)) {
       draft.noteAbsence(); // Under an older map, those holders could go on by themselves.
@@ -155,6 +157,11 @@ final class GroupRules {
             writable ? group.epoch() + 1 : group.holdersEpoch(),
             owners(group.owners(), group.members(), servers),
             group.generation()));
+  }
+
+  private void returned(int server) {
+    long version = draft.base().featureLevel() >= ServerInfo.RETURNS_LEVEL ? draft.version() : 0;
+    draft.put(draft.server(server).withFilling(true).withReturnedAt(version));
   }
 
   /** Holders that are all still members and up are only waiting their turn after a restart. */
@@ -204,11 +211,23 @@ final class GroupRules {
           CONFLICT,
           "a new member must be up");
     }
+    command.members().stream().filter(id -> !group.members().contains(id)).forEach(this::seat);
     membersChangedAt.put(group.id(), draft.version());
     draft.put(
         group
             .withMembers(command.members())
             .withOwners(owners(group.owners(), command.members(), group.inSyncServers())));
+  }
+
+  /** A server that had no group enters the words' means with nothing. */
+  private void seat(int id) {
+    ServerInfo server = draft.server(id);
+    ClusterMap before = draft.base();
+    if (before.featureLevel() >= FIRST_SEAT_FILLS_LEVEL
+        && !server.filling()
+        && before.groups().stream().noneMatch(group -> group.members().contains(id))) {
+      draft.put(server.withFilling(true));
+    }
   }
 
   private void checkMembers(List<Integer> members) {

@@ -97,17 +97,21 @@ public record Health(
         && zonesOf(map, serving) >= zonesOf(map, group.members());
   }
 
-  /** This health, but no better than yellow while a server of the map is filling. */
+  /** This health, but no better than yellow while a server of the map is filling or returning. */
   public Health withFilling(ClusterMap map) {
-    List<Integer> filling =
-        map.servers().stream().filter(ServerInfo::fillsNow).map(ServerInfo::id).toList();
-    if (filling.isEmpty()) {
-      return this;
-    }
-    return with(
-        Status.YELLOW,
-        "Filling: %s. Words may be uneven until listings have moved there."
-            .formatted(names(map, filling)));
+    return naming(
+            map,
+            ServerInfo::fillsNow,
+            "Filling: %s. Words may be uneven until listings have moved there.")
+        .naming(
+            map,
+            ServerInfo::isReturning,
+            "Returning: %s. Neighbours answer in their place until the words are level.");
+  }
+
+  private Health naming(ClusterMap map, Predicate<ServerInfo> which, String problem) {
+    List<String> names = map.servers().stream().filter(which).map(ServerInfo::name).toList();
+    return names.isEmpty() ? this : with(Status.YELLOW, problem.formatted(names(names)));
   }
 
   /** Whether the map shows no fault that suspends the promise of balance. */

@@ -137,6 +137,7 @@ public final class MapState {
         case Command.RegisterServer register -> servers.register(register);
         case Command.MarkServer mark -> servers.mark(mark);
         case Command.Filled filled -> servers.filled(filled);
+        case Command.TakeOver takeOver -> servers.takeOver(takeOver);
         case Command.Drain drain -> servers.drain(drain);
         case Command.DeclareLost lost -> servers.declareLost(lost);
         case Command.DeclareForkLost(ServerInfo server) -> servers.declareLost(server);

@@ -38,14 +38,15 @@ final class ServerRules {
     }
     draft.put(
         new ServerInfo(
-            id,
-            command.name(),
-            command.address(),
-            command.machine(),
-            command.zone(),
-            command.bootId(),
-            liveState(id),
-            filling));
+                id,
+                command.name(),
+                command.address(),
+                command.machine(),
+                command.zone(),
+                command.bootId(),
+                liveState(id),
+                filling)
+            .withDrained(isDrained(id)));
     if (known != null && known.id() != id) {
       outdateRestarts(known.id(), id);
     }
@@ -99,6 +100,12 @@ final class ServerRules {
     draft.put(server.withFilling(false));
   }
 
+  void takeOver(Command.TakeOver command) {
+    ServerInfo server = draft.server(command.server());
+    unless(server.returnedAt() == command.returnedAt(), CONFLICT, "that return is over");
+    draft.put(server.withReturnedAt(0));
+  }
+
   private ServerInfo running(Replica replica) {
     ServerInfo server = draft.server(replica.server());
     unless(
@@ -120,7 +127,14 @@ final class ServerRules {
         "draining %s would leave fewer than %d machines; add a server first"
             .formatted(server.name(), needed));
     draining.add(server.id());
-    draft.put(server.live() ? server.withState(State.DRAINING) : server);
+    draft.put(
+        server
+            .withState(server.live() ? State.DRAINING : server.state())
+            .withDrained(isDrained(server.id())));
+  }
+
+  private boolean isDrained(int server) {
+    return draining.contains(server) && draft.base().featureLevel() >= ServerInfo.RETURNS_LEVEL;
   }
 
   private long machinesWithout(int excluded) {

@@ -4,8 +4,8 @@ import io.evenkeel.placement.report.History;
 import java.util.List;
 
 /**
- * How level the tracked words are, from counts taken just now. Means and maxima are over the
- * servers that are up and not draining.
+ * How level the tracked words are, from counts taken just now. Maxima are over the servers that
+ * answer searches, and means over those that are not leaving.
  *
  * @param tracked the number of words that carry the promise
  * @param steered the number of words that placement looks at

@@ -1,6 +1,8 @@
 package io.evenkeel.placement;
 
 import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.map.BalanceRoles;
+import io.evenkeel.map.BalanceRoles.Role;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
@@ -8,7 +10,7 @@ import io.evenkeel.map.OwnGroups;
 import io.evenkeel.map.Publications;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
-import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.ShapeCache;
 import io.evenkeel.placement.bank.BankMessage;
 import io.evenkeel.placement.bank.Beat;
 import io.evenkeel.placement.bank.Lapse;
@@ -120,6 +122,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Map<Long, Window> windows = new ConcurrentSkipListMap<>();
 
   private final Admitter admitter;
+  private final ShapeCache<BalanceRoles> roles = new ShapeCache<>(BalanceRoles::new);
 
   /** The latest report of each server, until the planning thread takes it. */
   private final ConcurrentNavigableMap<Integer, CountReporter.Update> unread =
@@ -132,8 +135,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   // For the counting thread.
   private final OwnGroups ownGroups;
   private ClusterMap lastMap = ClusterMap.EMPTY;
-  private List<Integer> up = List.of();
-  private int filling;
+
+  private Role role = Role.IDLE;
   private boolean hasOpenedGroups;
   private long movedWhenSteered;
 
@@ -238,6 +241,18 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       counting.every(WAITS_LOGGED_EVERY, () -> waits.log(counter.counts()::nameOrHash));
     }
     host.maps().subscribe(counting, this::mapChanged);
+    new Takeover(
+            host.server(),
+            planning,
+            host.maps(),
+            host.coordinators()::submit,
+            () -> new LevelCheck(planning, loads::isPromised, this::areWordsLevel),
+            steers)
+        .start();
+  }
+
+  private CompletableFuture<Boolean> areWordsLevel() {
+    return UncheckedWords.areLevel(host.shared(), host.maps());
   }
 
   /** Why the root cannot vouch for the promise just now, if this server is that. */
@@ -280,7 +295,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
                 host.server(),
                 () -> counting.execute(this::announceReturn),
                 loads::isPromised,
-                () -> UncheckedWords.areLevel(host.shared(), host.maps()),
+                this::areWordsLevel,
                 following))
         : CompletableFuture.completedFuture(null);
   }
@@ -410,16 +425,11 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     }
   }
 
-  /** Its cost is in step with this server's own groups, unless a server has changed. */
+  /**
+   * Its cost is in step with this server's own groups, unless a server or a group's shape changes.
+   */
   private void mapChanged(ClusterMap map) {
-    if (!map.serversChangedSince(lastMap).isEmpty()) {
-      up =
-          map.servers().stream()
-              .filter(server -> server.state() == ServerInfo.State.UP)
-              .map(ServerInfo::id)
-              .toList();
-      filling = (int) map.servers().stream().filter(ServerInfo::fillsNow).count();
-    }
+
     if (!map.indexes().equals(lastMap.indexes())) {
       windows.keySet().removeIf(map::hasDeleted);
       planning.execute(() -> watcher.indexesChanged(map::hasDeleted));
@@ -443,11 +453,15 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     Watch watch =
         Watch.of(
             joined,
+            roles.in(joined),
             host.server(),
-            own.stream().map(group -> joined.group(group.id())).toList(),
-            up,
-            filling);
+            own.stream().map(group -> joined.group(group.id())).toList());
 
+    Role before = role;
+    role = roles.in(joined).of(host.server());
+    if (role != before) {
+      teller.hurry();
+    }
     if (steers) {
       reporter.mapChanged(map, watch);
       desk.ledBy(
@@ -476,8 +490,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     }
 
     @Override
-    public boolean isInMeans() {
-      return host.maps().current().server(host.server()).state() != ServerInfo.State.DRAINING;
+    public Role role() {
+      return role;
     }
 
     @Override

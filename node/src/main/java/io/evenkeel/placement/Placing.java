@@ -162,7 +162,8 @@ final class Placing {
     Owner owner = write.step().ownerOn(server);
     Map<Integer, Claim> claims =
         write.change().claims(owner, ledger.hasPassed(write.group(), owner.generation()));
-    claims.keySet().removeIf(each -> !loads.binds(each));
+    claims.replaceAll(loads::owedTo);
+    claims.values().removeIf(Claim::isEmpty);
     return claims;
   }
 }

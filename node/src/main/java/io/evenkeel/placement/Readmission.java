@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Levels the words with a server that has caught up after an absence, before it joins its groups.
  * It tells the leaders that it is back. They then hold writes to the promise and give it listings,
- * which its neighbours answer for as before. It ends when a count finds every word level. See
- * journal/readmission.md.
+ * which its neighbours answer for as before. It ends when a count finds every word level. It serves
+ * only a cluster whose feature level has no {@link Takeover}. See journal/readmission.md.
  */
 final class Readmission {
   private static final Logger LOG = LoggerFactory.getLogger(Readmission.class);
@@ -57,15 +57,14 @@ final class Readmission {
   private final Parts parts;
   private final CompletableFuture<Void> levelled = new CompletableFuture<>();
   private final long startNanos;
-  private long unclaimedAtNanos;
-  private boolean counting;
+  private final LevelCheck check;
 
   private Readmission(Loop loop, MapSource maps, Parts parts) {
     this.loop = loop;
     this.maps = maps;
     this.parts = parts;
     startNanos = loop.nowNanos();
-    unclaimedAtNanos = startNanos;
+    check = new LevelCheck(loop, parts.claiming, parts.level);
   }
 
   /** Completes when the server may join. It never fails. */
@@ -102,33 +101,17 @@ final class Readmission {
       return;
     }
     parts.announce.run();
-    if (!parts.claiming.getAsBoolean()) {
-      unclaimedAtNanos = now;
-    } else if (!counting
-        && !levelled.isDone()
-        && now - unclaimedAtNanos >= UncheckedWords.LANDING.toNanos()) {
-      count(unclaimedAtNanos);
+    if (!levelled.isDone()) {
+      check.poll(this::join);
     }
     loop.schedule(PERIOD, this::tick);
   }
 
-  /** A count proves nothing if writes have gone unchecked since it began. */
-  private void count(long claimingSinceNanos) {
-    counting = true;
-    var _ =
-        parts
-            .level
-            .get()
-            .exceptionally(_ -> false)
-            .thenAcceptAsync(
-                level -> {
-                  counting = false;
-                  if (level && unclaimedAtNanos == claimingSinceNanos && levelled.complete(null)) {
-                    LOG.info(
-                        "The words are level after {} ms, so this server joins its groups",
-                        Duration.ofNanos(loop.nowNanos() - startNanos).toMillis());
-                  }
-                },
-                loop);
+  private void join() {
+    if (levelled.complete(null)) {
+      LOG.info(
+          "The words are level after {} ms, so this server joins its groups",
+          Duration.ofNanos(loop.nowNanos() - startNanos).toMillis());
+    }
   }
 }

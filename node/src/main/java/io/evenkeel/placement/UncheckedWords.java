@@ -1,6 +1,7 @@
 package io.evenkeel.placement;
 
 import io.evenkeel.index.Edition;
+import io.evenkeel.map.BalanceRoles;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Health;
@@ -8,6 +9,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Publications;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.ShapeCache;
 import io.evenkeel.placement.steering.Caps;
 import io.evenkeel.placement.steering.WordTally;
 import io.evenkeel.runtime.Platform;
@@ -25,10 +27,10 @@ import java.util.function.Supplier;
 /**
  * Tells a router's health whether the words are level again after writes that claimed no room for
  * them. There are such writes while a server is away or filling, and before a redefinition's
- * switch. The start of a drain has the same effect, since its server leaves the means, and so has a
- * pin. After any sign of these in the map, the words are unchecked until one whole count has found
- * them level, or as level as they can be. Claims keep them so from then on. A router's first map is
- * such a sign, since it cannot know what came before. Thread-safe.
+ * switch. A server that leaves the means or enters them has the same effect, and so has a pin.
+ * After any sign of these in the map, the words are unchecked until one whole count has found them
+ * level, or as level as they can be. Claims keep them so from then on. A router's first map is such
+ * a sign, since it cannot know what came before. Thread-safe.
  */
 public final class UncheckedWords {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -45,7 +47,9 @@ public final class UncheckedWords {
 
   private final SharedCall<Balance> reports;
   private final Set<Edition> redefinitions = new HashSet<>();
+  private final ShapeCache<BalanceRoles> roles = new ShapeCache<>(BalanceRoles::new);
   private ClusterMap last = ClusterMap.EMPTY;
+  private List<Integer> sharing = List.of();
   private long changedAtNanos = Platform.nanoTime();
 
   // Versions of the map. The words are unchecked while the first is the later.
@@ -123,7 +127,10 @@ public final class UncheckedWords {
       return;
     }
     List<Group> changed = map.groupsChangedSince(last);
-    boolean serversChanged = !map.serversChangedSince(last).isEmpty();
+    List<Integer> sharedBefore = sharing;
+    sharing = roles.in(map).sharing();
+    boolean serversChanged =
+        !map.serversChangedSince(last).isEmpty() || !sharing.equals(sharedBefore);
     if (serversChanged || !changed.isEmpty()) {
       changedAtNanos = Platform.nanoTime();
     }

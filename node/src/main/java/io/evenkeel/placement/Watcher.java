@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,12 @@ final class Watcher {
 
   /** Moves make up for so many listings within a second or two, whatever their part of all. */
   private static final int SOON_MOVED = 2_000;
+
+  /** Moves leave so many listings between servers, however few they have. */
+  private static final int UNLEVELLED = 19;
+
+  /** Servers that fill elsewhere can lower the means noticeably once they are one in this many. */
+  private static final int NOTICED_ONE_IN = 50;
 
   private final Loop loop;
   private final Runnable onPromised;
@@ -122,8 +129,9 @@ final class Watcher {
     if (promised
         != (watch.healthy()
             && !outOfPatience
-            && watch.filling().stream().noneMatch(this::wouldRefuseClaims)
-            && isNearlyFull(watch))) {
+            && watchedFilling(watch).noneMatch(this::wouldRefuseClaims)
+            && isNearlyFull(watch)
+            && !isCrowdedByFilling(watch))) {
       promised = !promised;
       if (promised) {
         LOG.info("Writes are held to the promise of balance");
@@ -132,7 +140,38 @@ final class Watcher {
         LOG.info("No write waits for balance now: a server is away, filling or counting its words");
       }
     }
-    loads.watch(watch.watched(), watch.upServers(), promised);
+    loads.watch(watch.watched(), watch.leaving(), watch.sharing(), promised);
+  }
+
+  private static Stream<Integer> watchedFilling(Watch now) {
+    return now.filling().isEmpty()
+        ? Stream.empty()
+        : now.watched().stream().filter(now.filling()::contains);
+  }
+
+  private @Nullable Integer listingsOn(int server) {
+    Update update = latest.get(server);
+    Report report = update == null ? null : update.report();
+    return report == null ? null : report.counts()[SteeredWords.TOTAL];
+  }
+
+  /**
+   * A leader in a large cluster sees few of the filling servers. What they lack shows in how far
+   * its other partners are above the bank's mean.
+   */
+  private boolean isCrowdedByFilling(Watch now) {
+    if (Watch.coversAll(now.sharing()) || now.filling().size() * NOTICED_ONE_IN < now.sharing()) {
+      return false;
+    }
+    double mean = loads.means().bySlot()[SteeredWords.TOTAL];
+    double partners =
+        now.watched().stream()
+            .filter(id -> !now.filling().contains(id) && !now.leaving().contains(id))
+            .flatMap(id -> Stream.ofNullable(listingsOn(id)))
+            .mapToInt(Integer::intValue)
+            .average()
+            .orElse(0);
+    return partners - mean > MOST_LACKING * mean + UNLEVELLED;
   }
 
   private boolean isCounting(int server) {
@@ -165,22 +204,22 @@ final class Watcher {
    * A filling server that has no report is taken to be full if it has been so, or has its groups.
    */
   private boolean isNearlyFull(Watch now) {
-    if (now.filling().isEmpty()) {
+    if (watchedFilling(now).findAny().isEmpty()) {
       return true;
     }
     var totals = new HashMap<Integer, Integer>();
     for (int server : now.watched()) {
-      Update update = latest.get(server);
-      Report report = update == null ? null : update.report();
-      if (report != null) {
-        totals.put(server, report.counts()[SteeredWords.TOTAL]);
+      Integer listings = listingsOn(server);
+      if (listings != null) {
+        totals.put(server, listings);
       } else if (!seenFull.contains(server) && !now.laidOut()) {
         return false;
       }
     }
+    now.leaving().forEach(totals::remove);
     double mean = totals.values().stream().mapToInt(Integer::intValue).average().orElse(0);
     double lacking =
-        now.filling().stream()
+        watchedFilling(now)
             .map(totals::get)
             .mapToDouble(total -> total == null ? 0 : Math.max(0, mean - total))
             .sum();

@@ -135,7 +135,7 @@ public final class Rescue {
   }
 
   private void run(String clusterId) throws IOException {
-    batch.add(RecordStore.put(Keys.keptMap(), KeptMap.CODEC.encode(kept)));
+    batch.add(RecordStore.put(Keys.keptMap(), KeptMap.encode(kept)));
     // States are asked for by key, which no damage nearby can hide.
     int groups = kept.map().laidOut() ? kept.map().groups().size() : MOST_GROUPS;
     // The newest map that can be read may be from before a split.

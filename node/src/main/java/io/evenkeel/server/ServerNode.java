@@ -207,7 +207,7 @@ public final class ServerNode implements AutoCloseable {
         Runnable::run,
         map -> {
           ServerInfo entry = map.server(self.server());
-          if (entry.state() == ServerInfo.State.DRAINING) {
+          if (entry.drained() || entry.state() == ServerInfo.State.DRAINING) {
             drained.set(true);
           }
           if (entry.state() != ServerInfo.State.GONE || gone.getAndSet(true)) {

@@ -36,13 +36,17 @@ public final class KeptMap {
     this.store = store;
   }
 
+  public static byte[] encode(Kept kept) {
+    return CODEC.encodeAfter(new byte[0], kept, ClusterMap.KEPT_LEVEL);
+  }
+
   /**
    * Reads the rows of earlier formats too, which stay in the files after an upgrade. Each lacks the
    * last numbers of the next, so no row fits two layouts.
    */
   public static Kept decode(byte[] row) {
     try {
-      return CODEC.decode(row);
+      return CODEC.decode(row, ClusterMap.KEPT_LEVEL);
     } catch (MalformedException e) {
       for (int format : EARLIER_FORMATS) {
         try {
@@ -102,12 +106,12 @@ public final class KeptMap {
       steps.add(new Disk.Step.DeleteRange(table, Keys.slot(0), Keys.stamp()));
       steps.add(new Disk.Step.DeleteRange(table, Keys.slot(-1), Keys.history(-1)));
     }
-    steps.add(RecordStore.put(Keys.keptMap(), CODEC.encode(new Kept(server, map))));
+    steps.add(RecordStore.put(Keys.keptMap(), encode(new Kept(server, map))));
     RecordStore.writeNow(store.disk(), steps);
   }
 
   private List<Disk.Step> batch() {
     Kept kept = unwritten.getAndSet(null);
-    return kept == null ? List.of() : List.of(RecordStore.put(Keys.keptMap(), CODEC.encode(kept)));
+    return kept == null ? List.of() : List.of(RecordStore.put(Keys.keptMap(), encode(kept)));
   }
 }

@@ -94,6 +94,7 @@ class LogStoreTest {
     String layout = RecordFile.CODEC.describe(RecordFile.FORMER_FORMAT);
 
     assertThat(Hashes.of(layout)).as(layout).isEqualTo(664332768771444238L);
+    assertThat(Hashes.of(RecordFile.CODEC.describe(17))).isEqualTo(-7868282989284238984L);
   }
 
   /** Until a format is released, its number here may be renewed. */
@@ -103,12 +104,12 @@ class LogStoreTest {
 
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(layout))
         .as(layout)
-        .isEqualTo("17:-7868282989284238984");
+        .isEqualTo("18:7816239987332989536");
   }
 
   @Test
   void theFormatRisesWithTheFeatureLevelAndNeverFalls() {
-    var level = new FeatureLevel(16, 17);
+    var level = new FeatureLevel(16, 18);
     var identity = new Stored.Identity("cluster", SELF, ROSTER);
     LogStore store = LogStore.create(new RecordFile(disk, level), identity, List.of());
     store.persistLogEntries(List.of(entry(1, 1)));
@@ -120,6 +121,12 @@ class LogStoreTest {
     assertThat(disk.read()).startsWith(RecordFile.fileHeader(17));
     assertThat(open(disk).restored().getLogEntries()).containsExactly(entry(1, 1), entry(2, 1));
     assertThat(disk.read()).startsWith(RecordFile.fileHeader(17));
+
+    level.raise(18);
+    store.persistLogEntries(List.of(entry(3, 1)));
+
+    assertThat(open(disk).restored().getLogEntries()).hasSize(3);
+    assertThat(disk.read()).startsWith(RecordFile.fileHeader(18));
   }
 
   private static LogStore filled(DurableFile disk) {

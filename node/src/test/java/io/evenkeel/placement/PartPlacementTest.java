@@ -50,7 +50,7 @@ class PartPlacementTest {
     }
     int[] candidates = IntStream.range(0, members).toArray();
     var loads = new Loads(0);
-    loads.watch(IntStream.of(candidates).boxed().toList(), members, true);
+    loads.watch(IntStream.of(candidates).boxed().toList(), List.of(), members, true);
     // The word is in every listing, and so is no burst, for which the leader would insist at once.
     SteeredWords list = SteeredWords.NONE.revised(WORDS, new long[0]);
     loads.steer(Means.of(list, new float[] {35, 35}, Set.of()));

@@ -51,7 +51,7 @@ class WatcherTest {
 
   @Test
   void allIsClaimedAtOnceIfAServerHasItsGroupsAndLacksOnlyAFewListings() {
-    watcher.mapChanged(new Watch(SERVERS, SERVERS, SERVERS, 3, List.of(2), true, true));
+    watcher.mapChanged(new Watch(SERVERS, List.of(), SERVERS, SERVERS, 3, List.of(2), true, true));
 
     report(1_000, 1_000, 500);
     assertThat(loads.binds(0)).isTrue();
@@ -141,7 +141,8 @@ class WatcherTest {
   }
 
   private void watch(boolean inSync, Integer... filling) {
-    watcher.mapChanged(new Watch(SERVERS, SERVERS, SERVERS, 3, List.of(filling), inSync, false));
+    watcher.mapChanged(
+        new Watch(SERVERS, List.of(), SERVERS, SERVERS, 3, List.of(filling), inSync, false));
   }
 
   private void report(int... totals) {

@@ -3,6 +3,7 @@ package io.evenkeel.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Group;
+import io.evenkeel.map.ServerInfo;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,19 @@ class ReentryTest {
   private static final int BACK = 2;
 
   private final Rig rig = new Rig(3, 3, 1);
+
+  @Test
+  void fromTheLevelOfReturnsAServerWaitsNeitherForItsOtherGroupsNorForTheWords() {
+    rig.coordinator.apply(rig.map().raising(ServerInfo.RETURNS_LEVEL));
+    restart();
+    rig.server(BACK).placer().readmission = new CompletableFuture<>();
+    rig.server(BACK).index().keepOpening(1);
+
+    rig.run(3);
+
+    assertThat(joined()).containsExactly(0, 2);
+    assertThat(rig.map().server(BACK).isReturning()).isTrue();
+  }
 
   @Test
   void aServerJoinsNoGroupWhileItsIndexOpensForAnother() {

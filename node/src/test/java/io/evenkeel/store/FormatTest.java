@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.wire.Hashes;
 import java.util.HexFormat;
 import java.util.List;
@@ -61,8 +62,8 @@ class FormatTest {
 
   @Test
   void theLayoutOfTheKeptMapIsPinned() {
-    assertThat(Hashes.of(KeptMap.CODEC.describe()))
-        .as(KeptMap.CODEC.describe())
+    assertThat(Hashes.of(KeptMap.CODEC.describe(ClusterMap.KEPT_LEVEL)))
+        .as(KeptMap.CODEC.describe(ClusterMap.KEPT_LEVEL))
         .isEqualTo(9164069654628547774L);
   }
 

@@ -298,7 +298,7 @@ class RescueTest extends FilledStore {
             List.of(),
             List.of("nurse"),
             new Lineage(5, List.of()));
-    byte[] row = KeptMap.CODEC.encode(new KeptMap.Kept("server-0", map));
+    byte[] row = KeptMap.encode(new KeptMap.Kept("server-0", map));
     int laterBytes = 4; // The date of the pins, the registry and the growth.
     try (RecordStore store = open()) {
       RecordStore.writeNow(

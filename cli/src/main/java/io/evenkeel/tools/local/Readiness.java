@@ -98,7 +98,11 @@ final class Readiness {
     JsonNode servers = status.path("servers");
     return status.path("health").asText().equals("yellow")
         && servers.valueStream().noneMatch(server -> server.path("state").asText().equals("down"))
-        && servers.valueStream().anyMatch(server -> server.path("filling").asBoolean());
+        && servers
+            .valueStream()
+            .anyMatch(
+                server ->
+                    server.path("filling").asBoolean() || server.path("returning").asBoolean());
   }
 
   private boolean await(BooleanSupplier condition) {

@@ -88,7 +88,7 @@ final class ModelLeader {
 
   void watch(List<Integer> servers, int upServers, boolean healthy) {
     watched = servers;
-    loads.watch(servers, upServers, healthy && method == Method.EVENKEEL);
+    loads.watch(servers, List.of(), upServers, healthy && method == Method.EVENKEEL);
   }
 
   boolean hasWritesWaiting() {
@@ -172,7 +172,12 @@ final class ModelLeader {
     boolean evacuates = candidates.length >= roster.members.size();
     var situation =
         new Planner.Situation(
-            group.nextGeneration(), candidates, evacuates ? roster.leaving : List.of(), false, 1);
+            group.nextGeneration(),
+            candidates,
+            candidates,
+            evacuates ? roster.leaving : List.of(),
+            false,
+            1);
     var batch = new ArrayList<Planner.Planned<GroupRun.Entry>>();
     if (method.levels) {
       batch.addAll(planner.level(situation, group, now));

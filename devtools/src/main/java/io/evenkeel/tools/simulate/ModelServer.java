@@ -1,5 +1,6 @@
 package io.evenkeel.tools.simulate;
 
+import io.evenkeel.map.BalanceRoles.Role;
 import io.evenkeel.placement.bank.Ledger;
 import io.evenkeel.placement.bank.Teller;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -44,8 +45,8 @@ public abstract class ModelServer implements Ledger.Counts, Teller.Host {
   }
 
   @Override
-  public boolean isInMeans() {
-    return true;
+  public Role role() {
+    return Role.SHARING;
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.evenkeel.placement.bank;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +16,6 @@ class LateServerTest {
 
   /** It takes an unlucky word, which only some seeds have. */
   @Test
-  @KnownBug(value = "yellow-for-good-after-a-late-server", failsAt = "the seeds that stay yellow")
   void aLapseEndsOnALevelClusterAtRest() {
     List<Integer> yellow =
         IntStream.range(0, 16).filter(LateServerTest::staysYellow).boxed().toList();

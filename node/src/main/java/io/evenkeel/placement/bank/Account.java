@@ -2,6 +2,7 @@ package io.evenkeel.placement.bank;
 
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
+import io.evenkeel.map.BalanceRoles.Role;
 import io.evenkeel.placement.bank.BankMessage.Bulletin;
 import io.evenkeel.placement.bank.Book.Sheet;
 import io.evenkeel.placement.steering.Caps;
@@ -38,6 +39,8 @@ final class Account {
    * What the figures were last made from, and the slots whose terms or credit have changed since.
    */
   private @Nullable Sight last;
+
+  private Role role = Role.SHARING;
 
   private final BitSet told = new BitSet();
 
@@ -149,6 +152,35 @@ final class Account {
     return means;
   }
 
+  /**
+   * Takes the server's role, and returns whether it is another. What the server has paid in then
+   * leaves the bank, until it is balanced again.
+   */
+  boolean take(Role next) {
+    if (next == role) {
+      return false;
+    }
+    role = next;
+    last = null;
+    for (int row : rows) {
+      setOutOfMeans(row, 0, 0);
+    }
+    return true;
+  }
+
+  private void setOutOfMeans(int row, int most, int lacking) {
+    int granted = received.get(row, 0);
+    setFigures(row, granted, granted, 0, most, lacking);
+  }
+
+  private void setFigures(int row, int paid, int asked, int sum, int most, int lacking) {
+    figures.set(row, Figures.PAID, paid);
+    figures.set(row, Figures.ASKED, asked);
+    figures.set(row, Figures.SUM, sum);
+    figures.set(row, Figures.MOST, most);
+    figures.set(row, Figures.SHORT, lacking);
+  }
+
   /** Asks for a word to be listed. The root lists every word that reaches its book. */
   void propose(long word) {
     book.rowOf(word);
@@ -199,6 +231,11 @@ final class Account {
     int lent = ledger.loans.gains[slot];
     int most = claimed + lent > cap ? claimed + lent : claimed;
     ledger.loans.due |= most > claimed;
+    if (role != Role.SHARING) {
+      unfinished.set(slot, most > claimed);
+      setOutOfMeans(row, most, lacking & Figures.CAPPED);
+      return;
+    }
     int granted = received.get(row, 0);
     int paidBefore = figures.get(row, Figures.PAID);
     boolean exact = lacking != 0 || (terms.get(row, Terms.MARKS) & Terms.EXACT) != 0;
@@ -232,11 +269,7 @@ final class Account {
         || Math.abs(most - mostBefore) >= (Math.max(most, mostBefore) > cap ? 1 : step)
         || (wish == 0 ? wished > 0 : wish > 2 * wished)
         || lacking != figures.get(row, Figures.SHORT)) {
-      figures.set(row, Figures.PAID, paid);
-      figures.set(row, Figures.ASKED, granted + wish);
-      figures.set(row, Figures.SUM, count);
-      figures.set(row, Figures.MOST, most);
-      figures.set(row, Figures.SHORT, lacking);
+      setFigures(row, paid, granted + wish, count, most, lacking);
     }
   }
 }

@@ -127,7 +127,7 @@ public final class Bank {
     if (summary.late() > 0) {
       lapse = new Lapse(summary.laggards());
     } else if (earlier.late() > 0
-        || (before.version() > 0 && summary.servers() > earlier.servers())) {
+        || (before.version() > 0 && summary.servers() != earlier.servers())) {
       recheck();
     }
     calmAtNanos = pressed ? calmAtNanos : now;

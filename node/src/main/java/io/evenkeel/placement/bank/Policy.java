@@ -193,7 +193,9 @@ final class Policy {
     int limit = capOf(sum);
     Aim aim = aims.isEmpty() ? null : aims.get(row);
     boolean excused = aim != null && aim.excused();
-    boolean exact = lacking != 0 || aim != null;
+    // Small changes are not told or reported, so figures at rest could stay just short of a proof.
+    boolean unproved = round.proves && unchecked.get(row) && !keepsPromise(row);
+    boolean exact = lacking != 0 || aim != null || unproved;
 
     int wanted = wantedCap(sum, most, lacking, round);
     // A move takes its listing out of the bank for a while, which is no reason to lower a cap.

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 /**
  * What some servers say of themselves, besides their figures for each word.
  *
- * @param servers how many the figures are of
+ * @param servers how many the sums are over. A leaving server is only in the maxima
  * @param leftOut how many more they should be of
  * @param late how many have not answered in time, whether or not they are left out
  * @param acknowledged the version of the terms that all of them obey

@@ -2,6 +2,7 @@ package io.evenkeel.placement.bank;
 
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
+import io.evenkeel.map.BalanceRoles.Role;
 import io.evenkeel.placement.bank.BankMessage.Bulletin;
 import io.evenkeel.placement.bank.BankMessage.Open;
 import io.evenkeel.placement.bank.BankMessage.Statement;
@@ -40,8 +41,8 @@ public final class Teller {
     /** False until the words have been counted, and while they are being counted again. */
     boolean isExact();
 
-    /** False for a draining server, which only listens. */
-    boolean isInMeans();
+    /** What the server counts for. An idle one only listens. */
+    Role role();
 
     /** How many listings have come, gone or changed. */
     long changes();
@@ -100,7 +101,7 @@ public final class Teller {
   private long hostChanges;
   private int[] mostUnlisted = new int[WordKeys.SPACES];
 
-  private record Place(Open open, Link link, boolean inMeans, long sinceNanos) {}
+  private record Place(Open open, Link link, long sinceNanos) {}
 
   /** The statement in which this run first gave its counts. */
   private record FirstFigures(BankMessage.Term term, long edition, long sentNanos) {
@@ -202,12 +203,7 @@ public final class Teller {
   private void join(Open open) {
     if (place == null || open.term().isAfter(place.open.term())) {
       account = new Account(ledger, open.dropped());
-      place =
-          new Place(
-              open,
-              Link.toParent(open.parent(), account.book, loop),
-              host.isInMeans(),
-              loop.nowNanos());
+      place = new Place(open, Link.toParent(open.parent(), account.book, loop), loop.nowNanos());
       outlook = Outlook.NONE;
       ledger.changes++;
       reportSoon();
@@ -286,11 +282,16 @@ public final class Teller {
         outlook.hurried() || hurried || host.changes() - hostChanges > listings / CHANGED_ONE_IN;
     hurried = false;
     Summary summary = Summary.absent(0);
-    if (place.inMeans && counted) {
+    Role role = host.role();
+    if (counted && account.take(role)) {
+      ledger.changes++;
+      urgent = true;
+    }
+    if (role != Role.IDLE && counted) {
       balance();
       summary =
           new Summary(
-              1,
+              role == Role.SHARING ? 1 : 0,
               0,
               0,
               outlook.version(),

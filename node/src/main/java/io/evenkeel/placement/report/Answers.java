@@ -2,9 +2,10 @@ package io.evenkeel.placement.report;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.BalanceRoles;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.ShapeCache;
 import io.evenkeel.placement.bank.Orders;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.counts.WordCounts;
@@ -63,6 +64,7 @@ public final class Answers {
   private final Leading leading;
 
   private final History history = new History();
+  private final ShapeCache<BalanceRoles> roles = new ShapeCache<>(BalanceRoles::new);
   private Orders orders = Orders.NONE;
   private long steeredAtNanos;
 
@@ -176,28 +178,27 @@ public final class Answers {
         excusedCaps);
   }
 
-  /** A draining server is left out: it would pull the mean down and make the rest look full. */
   private Counted count(Count count) {
     var words = new SteeredWords(count.words());
     ClusterMap map = maps.current();
     ClusterMap asOf = maps.at(count.mapVersion());
     counter.mapChanged(map);
     var _ = exactCounts();
-    boolean up =
-        self < map.servers().size()
-            && map.server(self).state() == ServerInfo.State.UP
-            && !count.without().contains(self);
+    BalanceRoles now = roles.in(map);
+    boolean sharing = now.isSharing(self) && !count.without().contains(self);
     int[] counts =
         counter.ledger().countsAsOf(words, ShareCounter.generationsIn(asOf == null ? map : asOf));
     Floors floors = loads.means().floors();
     LongToIntFunction overFrom = word -> Caps.at(floors.trackedFrom(word)) + 1;
     return new Counted(
-        up ? WordTally.of(self, counts) : WordTally.NONE,
+        sharing
+            ? WordTally.of(self, counts)
+            : now.isCounted(self) ? WordTally.ofLeaving(self, counts) : WordTally.NONE,
         leading.moved().getAsLong(),
         leading.waited().getAsLong(),
-        up && map.server(self).filling() ? List.of(self) : List.of(),
+        sharing && map.server(self).filling() ? List.of(self) : List.of(),
         CountedEdition.of(map.indexes()).stream().map(CountedEdition::wordSpace).toList(),
-        up ? counter.counts().unsteered(words, overFrom) : List.of());
+        now.isCounted(self) ? counter.counts().unsteered(words, overFrom) : List.of());
   }
 
   private CountsBy countHere(WordCounts counts, long[] words) {

@@ -21,7 +21,7 @@ public final class Questions {
   /**
    * Counts a list of words, as a search that names that map version finds them.
    *
-   * @param without servers that are left out, as if they were draining
+   * @param without servers that are left out of the means, as if they were draining
    */
   public record Count(long[] words, long mapVersion, List<Integer> without)
       implements Question<Counted> {
@@ -32,7 +32,7 @@ public final class Questions {
   }
 
   /**
-   * The counts of the servers that are up.
+   * The counts of the servers that answer searches.
    *
    * @param waited how many writes have waited for balance
    * @param filling those of them that are filling

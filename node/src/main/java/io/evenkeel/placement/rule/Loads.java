@@ -1,6 +1,7 @@
 package io.evenkeel.placement.rule;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Influx;
 import io.evenkeel.placement.steering.Means;
@@ -26,6 +27,10 @@ public final class Loads {
   private final int self;
   private final IntObjectHashMap<ServerView> byServer = new IntObjectHashMap<>();
   private List<ServerView> watched = List.of();
+
+  /** Those of them that are in the means. */
+  private List<ServerView> sharing = List.of();
+
   private int servers = 1;
   private Map<Long, Integer> indexSizes = Map.of();
 
@@ -51,22 +56,27 @@ public final class Loads {
   /**
    * Sets whose counts matter here.
    *
-   * @param upServers how many servers the means are over
+   * @param leaving those of them that are in no mean
+   * @param inMeans how many servers the means are over
    * @param healthy whether the promise applies, so that writes wait for it
    */
-  public synchronized void watch(List<Integer> ids, int upServers, boolean healthy) {
-    servers = Math.max(1, upServers);
+  public synchronized void watch(
+      List<Integer> ids, List<Integer> leaving, int inMeans, boolean healthy) {
+    servers = Math.max(1, inMeans);
     promised = healthy;
-    if (ids.equals(watched.stream().map(view -> view.server).toList())) {
+    if (ids.equals(watched.stream().map(view -> view.server).toList())
+        && watched.stream().allMatch(view -> view.leaving == leaving.contains(view.server))) {
       return;
     }
     var next = new ArrayList<ServerView>();
     for (int id : ids) {
       ServerView view = byServer.get(id);
       next.add(view != null ? view : new ServerView(id, means));
+      next.getLast().leaving = leaving.contains(id);
     }
 
     watched = next;
+    sharing = next.stream().filter(view -> !view.leaving).toList();
     byServer.clear();
     next.forEach(view -> byServer.put(view.server, view));
     outdated = true;
@@ -198,7 +208,7 @@ public final class Loads {
   Levels levels() {
     if (outdated) {
       outdated = false;
-      levels.update(means, watched, watched.size() >= servers);
+      levels.update(means, sharing, sharing.size() >= servers);
     }
     return levels;
   }
@@ -216,9 +226,21 @@ public final class Loads {
     return promised;
   }
 
-  /** The same for one server. It never does for one that is draining, and is in no mean. */
+  /** The same for one server. */
   public synchronized boolean binds(int server) {
     return promised && byServer.containsKey(server);
+  }
+
+  /**
+   * The part of a write's claim that the server must grant. A leaving server's listings are in no
+   * mean, so it may lose any.
+   */
+  public synchronized Claim owedTo(int server, Claim claim) {
+    ServerView view = byServer.get(server);
+    if (!promised || view == null) {
+      return Claim.NOTHING;
+    }
+    return view.leaving ? Claim.gaining(claim.gained()) : claim;
   }
 
   /**
@@ -282,7 +304,7 @@ public final class Loads {
   /** Whether this leader has a part in fast {@link Influx}. */
   public synchronized boolean isLoading(long nowNanos) {
     // The bank's means stand still while it is behind, and moves would only put it further behind.
-    Duration within = Duration.ofSeconds(watched.size() >= servers ? 2 : 15);
+    Duration within = Duration.ofSeconds(sharing.size() >= servers ? 2 : 15);
     return growth.isFast(levels().mean[SteeredWords.TOTAL], within, nowNanos) && isAdding();
   }
 }

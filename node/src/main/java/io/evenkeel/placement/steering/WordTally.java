@@ -8,6 +8,7 @@ import org.apache.lucene.util.IntroSelector;
 /**
  * The counts of a list of words, combined over servers.
  *
+ * @param servers how many the sums are over
  * @param busiest for each word, the server that has its {@code max}
  */
 public record WordTally(int servers, long[] sums, int[] max, int[] busiest) {
@@ -23,9 +24,14 @@ public record WordTally(int servers, long[] sums, int[] max, int[] busiest) {
     return new WordTally(1, Arrays.stream(counts).asLongStream().toArray(), counts, busiest);
   }
 
+  /** The same, of a server that is in the maxima but in no mean. */
+  public static WordTally ofLeaving(int server, int[] counts) {
+    return new WordTally(0, new long[counts.length], counts, of(server, counts).busiest);
+  }
+
   public WordTally merge(WordTally other) {
-    if (servers == 0 || other.servers == 0) {
-      return servers == 0 ? other : this;
+    if (sums.length == 0 || other.sums.length == 0) {
+      return sums.length == 0 ? other : this;
     }
     var merged = new WordTally(servers + other.servers, sums.clone(), max.clone(), busiest.clone());
     for (int i = 0; i < sums.length; i++) {

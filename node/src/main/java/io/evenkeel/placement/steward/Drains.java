@@ -55,13 +55,14 @@ final class Drains {
   boolean mayStart(int server, ClusterMap map, @Nullable State state) {
     loop.requireInLoop();
     forgetUnwanted();
-    if (!Health.promisesBalance(map)
-        || !isUp(server, map)
-        || (!wanted.containsKey(server) && state != null && sparesAnyServer(state))) {
+    if (!Health.promisesBalance(map) || !isUp(server, map)) {
       return true;
     }
+    // The words may spare any one server, and yet not two.
+    boolean alone = wanted.isEmpty();
     Wait wait = wanted.computeIfAbsent(server, _ -> new Wait());
     wait.askedAtNanos = loop.nowNanos();
+    wait.over |= alone && state != null && sparesAnyServer(state);
     return wait.over;
   }
 

@@ -17,15 +17,24 @@ import java.util.TreeMap;
  */
 public final class Fills {
   private static final double FULL_SHARE = 0.95;
+  private static final double LEAST_GAIN = 0.01;
+
+  /** So many are a gain too, since moves take minutes over a hundredth of a large server. */
+  private static final double ENOUGH_LISTINGS = 200;
 
   private final Map<Integer, Fill> fills = new HashMap<>();
+
+  /** Hears that moves cannot make progress for now, so that their time begins again. */
+  void interrupt() {
+    fills.clear();
+  }
 
   /**
    * The servers that are done, in rising order.
    *
    * @param listings how many listings each filling server serves
    * @param worstRatio that of the least level word, on any server
-   * @param groupsChanging whether any group is being copied or handed over
+   * @param groupsChanging whether any group is being copied or handed over, or may be about to
    */
   public List<Integer> finished(
       Map<Integer, Integer> listings,
@@ -45,7 +54,7 @@ public final class Fills {
               // cap.
               boolean tiny = mean < Means.FLOOR;
               if ((tiny && Math.round(worstRatio * Means.FLOOR) <= Caps.LEAST)
-                  || fill.isOver(tiny ? 1 : share, worstRatio, groupsChanging, nowNanos)) {
+                  || fill.isOver(tiny ? 1 : share, mean, worstRatio, groupsChanging, nowNanos)) {
                 done.add(server);
               }
             });
@@ -56,27 +65,30 @@ public final class Fills {
     private final Gap total = new Gap();
     private final Gap words = new Gap();
 
-    boolean isOver(double share, double worstRatio, boolean groupsChanging, long nowNanos) {
-      boolean filling = total.isClosing(FULL_SHARE - share, groupsChanging, nowNanos);
-      boolean levelling = words.isClosing(worstRatio - Caps.LIMIT, groupsChanging, nowNanos);
+    boolean isOver(
+        double share, double mean, double worstRatio, boolean groupsChanging, long nowNanos) {
+      double gain = Math.min(LEAST_GAIN, ENOUGH_LISTINGS / mean);
+      boolean filling = total.isClosing(FULL_SHARE - share, gain, groupsChanging, nowNanos);
+      boolean levelling =
+          words.isClosing(worstRatio - Caps.LIMIT, LEAST_GAIN, groupsChanging, nowNanos);
       return !filling && !levelling;
     }
   }
 
   /** The distance to a goal, which is worth waiting for only while it shrinks. */
   private static final class Gap {
-    private static final double LEAST_GAIN = 0.01;
+
     private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private double least = Double.POSITIVE_INFINITY;
     private long gainedAtNanos;
 
-    boolean isClosing(double size, boolean groupsChanging, long nowNanos) {
+    boolean isClosing(double size, double leastGain, boolean groupsChanging, long nowNanos) {
       if (size <= 0) {
         least = Double.POSITIVE_INFINITY;
         return false;
       }
-      if (groupsChanging || size <= least - LEAST_GAIN) {
+      if (groupsChanging || size <= least - leastGain) {
         least = size;
         gainedAtNanos = nowNanos;
       }

@@ -2,11 +2,13 @@ package io.evenkeel.placement.steward;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.BalanceRoles;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.ShapeCache;
 import io.evenkeel.placement.bank.Bank;
 import io.evenkeel.placement.bank.Bank.Survey;
 import io.evenkeel.placement.bank.Beat;
@@ -74,6 +76,7 @@ public final class Steward {
   private final Office office;
   private final boolean steers;
   private final Fills fills = new Fills();
+  private final ShapeCache<BalanceRoles> roles = new ShapeCache<>(BalanceRoles::new);
   private final WordList list = new WordList();
   private final StuckWords stuck;
   private final Drains drains;
@@ -322,8 +325,14 @@ public final class Steward {
       reviews.after(2 * QUICK_NANOS);
     }
     lackedCopies = lacksCopies;
+    if (!countsEveryListing(map)) {
+      fills.interrupt();
+      return;
+    }
+    // Nothing moves without the coordinators, which is no sign that moves have done what they can.
     boolean changing =
-        map.isSplitting()
+        !isCoordinated()
+            || map.isSplitting()
             || map.groups().stream()
                 .anyMatch(g -> !g.leavingOwners().isEmpty() || !map.catchingUp(g).isEmpty());
     double listed = Math.max(worstTracked, state.worstAgainstFloor());
@@ -334,15 +343,23 @@ public final class Steward {
                 gathered -> {
                   CountsBy totals = gathered.answer();
                   if (totals != null && state.whole() && !state.anyRuns(gathered.missing())) {
-                    endFillings(totals, state.tally().mean(SteeredWords.TOTAL), worst, changing);
+                    endFillings(totals, roles.in(map), worst, changing);
                   }
                 },
                 loop);
   }
 
-  private void endFillings(CountsBy totals, double mean, double worst, boolean changing) {
+  /** If not, the running servers may be level with each other and yet far short of their shares. */
+  private static boolean countsEveryListing(ClusterMap map) {
+    return map.groups().stream().allMatch(group -> map.serving(group).containsAll(group.owners()));
+  }
+
+  private void endFillings(CountsBy totals, BalanceRoles now, double worst, boolean changing) {
     var listings = new HashMap<Integer, Integer>();
     totals.byId().forEach((server, counts) -> listings.put(server, counts[0]));
+    double mean =
+        now.counted().stream().mapToDouble(id -> listings.getOrDefault(id, 0)).sum()
+            / Math.max(1, now.sharing().size());
     listings.keySet().retainAll(filling);
     for (int server : fills.finished(listings, mean, worst, changing, loop.nowNanos())) {
       var _ = coordinators.submit(new Command.Filled(maps.get().server(server).replica()));

@@ -81,12 +81,14 @@ final class StuckWord {
    * Takes its listings, group by group. They may be more than the bank found, by later writes or by
    * what a draining server has, and those raise the mean too, unless they have stopped coming.
    */
-  void judge(List<Spread.Holding> holdings, int servers) {
+  void judge(List<Spread.Holding> holdings, int servers, boolean tracked) {
     double mean = holdings.stream().mapToDouble(Spread.Holding::listings).sum() / servers;
     boolean stalled = held && stalledNanos >= STOPPED_NANOS;
     int allowed = stalled ? limit : Math.max(limit, Caps.at(mean));
     boolean stopped = jammed || named || stalled;
-    int room = !held || !stopped ? 0 : best > 0 ? 2 : 1;
+    // A listing needs room in all its words on one server, so one place in each is seldom enough.
+    // A word that carries no promise is given the room of an excused one.
+    int room = !held || !stopped ? 0 : !tracked ? roomAbove(limit) : best > 0 ? 2 : 1;
     best = Spread.fits(holdings, allowed - room) ? 0 : Spread.best(holdings);
     named |= best > 0;
     depth = held && best == 0 ? limit / DEPTH_ONE_IN : 0;
@@ -131,8 +133,15 @@ final class StuckWord {
     return new Aim(needsMoves() ? full() : Aim.NOBODY, cap(), bound() > 0);
   }
 
+  /**
+   * Words that share listings cannot all have their best spreads, so moves towards those undo each
+   * other. An excused word is left anywhere within its cap, unless writes wait for the room.
+   */
   private int full() {
-    return best > 0 ? best + 1 : limit - (held ? depth : 0);
+    if (best > 0) {
+      return (held ? best : cap()) + 1;
+    }
+    return limit - (held ? depth : 0);
   }
 
   private boolean needsMoves() {
@@ -140,6 +149,10 @@ final class StuckWord {
   }
 
   int cap() {
-    return bound() > 0 ? Math.max(limit, bound() + 2 + bound() / ROOM_ONE_IN) : limit;
+    return bound() > 0 ? Math.max(limit, bound() + roomAbove(bound())) : limit;
+  }
+
+  private static int roomAbove(int count) {
+    return 2 + count / ROOM_ONE_IN;
   }
 }

@@ -2,6 +2,7 @@ package io.evenkeel.placement.steward;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.BalanceRoles;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
@@ -111,8 +112,7 @@ final class StuckWords {
     /** The members that moves can give the group's listings to, or all if there is none. */
     List<Integer> reachable(Group group) {
       List<Integer> able =
-          group.members().stream()
-              .filter(id -> map.server(id).state() == ServerInfo.State.UP)
+          BalanceRoles.takers(map, group.members()).stream()
               .filter(id -> map.serves(id, group) && !leaving.contains(id))
               .toList();
       return able.isEmpty() ? group.members() : able;
@@ -372,7 +372,7 @@ final class StuckWords {
     for (int i = 0; i < judged.length; i++) {
       StuckWord stuck = listed(judged[i]);
       SortedMap<Integer, Integer> listings = listingsOf(byGroup, i, state.map());
-      stuck.judge(holdings(listings, state), servers);
+      stuck.judge(holdings(listings, state), servers, state.isTracked(judged[i]));
       words.putLast(judged[i], stuck);
       int limit = Caps.at(listings.values().stream().mapToDouble(n -> n).sum() / servers);
       if (stuck.bound() > limit && state.isTracked(judged[i])) {

@@ -1,6 +1,7 @@
 package io.evenkeel.replication.member;
 
 import io.evenkeel.map.Group;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.Timing;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has a returning server join its groups together, once the placer has levelled the words with it.
  * A group with fewer than two other copies waits for nothing. Nor does any if one has had no copy
- * at all, as when every server restarts and all are busy counting their words. Confined to the
- * loop.
+ * at all, as when every server restarts and all are busy counting their words. From {@link
+ * ServerInfo#RETURNS_LEVEL} none waits, since the map can say that a server is in sync but is not
+ * to be searched yet. Confined to the loop.
  */
 public final class Reentry {
   /** How long a group waits for the others' logs, since they may need whole copies. */
@@ -116,6 +118,8 @@ public final class Reentry {
   }
 
   private boolean mayWait(Group group) {
-    return !recovering && host.map.serving(group).size() >= 2;
+    return host.map.featureLevel() < ServerInfo.RETURNS_LEVEL
+        && !recovering
+        && host.map.serving(group).size() >= 2;
   }
 }

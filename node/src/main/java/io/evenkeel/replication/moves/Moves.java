@@ -2,6 +2,7 @@ package io.evenkeel.replication.moves;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.BalanceRoles;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.replication.Move;
@@ -61,14 +62,17 @@ public final class Moves {
   }
 
   /**
-   * The settled owners among the members that are in sync or being readmitted; failing those, any
-   * of them. May be empty.
+   * The settled owners among the members that are in sync or being readmitted, and are not
+   * draining; failing those, any of them. May be empty.
    */
   public int[] candidates() {
     Group group = member.group();
-    int[] owners =
+    List<Integer> present =
         group.members().stream()
             .filter(server -> group.owners().contains(server) && isPresent(server))
+            .toList();
+    int[] owners =
+        BalanceRoles.takers(host.map, present).stream()
             .mapToInt(Integer::intValue)
             .sorted()
             .toArray();

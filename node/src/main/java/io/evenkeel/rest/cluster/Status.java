@@ -147,6 +147,7 @@ public record Status(
             .put("zone", server.zone())
             .put("state", row.state())
             .put("filling", server.fillsNow())
+            .put("returning", server.isReturning())
             .put("retired", row.retired())
             .put("address", server.address().toString())
             .put("groups", row.groups())

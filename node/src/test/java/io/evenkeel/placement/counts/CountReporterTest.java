@@ -45,7 +45,8 @@ class CountReporterTest extends CountingServer {
         (_, update) -> reported.addAll(update.listings().values()));
     counter.onChange(reporter::countsChanged);
     List<Integer> first = List.of(0);
-    reporter.mapChanged(maps.current(), new Watch(first, first, first, 4, List.of(), true, true));
+    reporter.mapChanged(
+        maps.current(), new Watch(first, List.of(), first, first, 4, List.of(), true, true));
     world.runFor(Duration.ofSeconds(1));
   }
 

@@ -2,6 +2,7 @@ package io.evenkeel.placement.rule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.BalanceRoles;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.FirstAssignment;
@@ -26,6 +27,6 @@ class WatchTest {
   }
 
   private static boolean isHealthy(ClusterMap map, int server) {
-    return Watch.of(map, server, map.groupsOf(server), SERVERS, 0).healthy();
+    return Watch.of(map, new BalanceRoles(map), server, map.groupsOf(server)).healthy();
   }
 }

@@ -19,7 +19,7 @@ class StuckWordTest {
   @Test
   void aWordThatMovesCouldLevelIsForcedAndNotExcused() {
     see(LIMIT, true, 1);
-    word.judge(onThreeServers(120), 6);
+    word.judge(onThreeServers(120), 6, true);
 
     assertThat(word.aim()).isEqualTo(new Aim(LIMIT, LIMIT, false));
     assertThat(word.isNamed()).isFalse();
@@ -28,7 +28,7 @@ class StuckWordTest {
   @Test
   void writesThatLandAfterTheCensusRaiseTheLimitThatItIsJudgedBy() {
     see(LIMIT, true, 1);
-    word.judge(onThreeServers(3 * LIMIT), 3);
+    word.judge(onThreeServers(3 * LIMIT), 3, true);
 
     assertThat(word.isNamed()).isFalse();
   }
@@ -36,12 +36,15 @@ class StuckWordTest {
   @Test
   void aWordInTooFewGroupsIsNamedAtOnceAndHeldNearItsBest() {
     see(90, false, 1);
-    word.judge(onThreeServers(180), 6);
+    word.judge(onThreeServers(180), 6, true);
 
-    assertThat(word.aim()).isEqualTo(new Aim(61, 65, true));
+    assertThat(word.aim()).isEqualTo(new Aim(66, 65, true));
     assertThat(word.isNamed()).isTrue();
 
-    see(60, false, 30);
+    see(65, true, 1);
+    assertThat(word.aim()).isEqualTo(new Aim(61, 65, true));
+
+    see(65, false, 30);
     assertThat(word.aim()).isEqualTo(new Aim(Aim.NOBODY, 65, true));
   }
 
@@ -50,7 +53,7 @@ class StuckWordTest {
     jammed = true;
     for (int second = 0; second < 120; second++) {
       see(LIMIT, true, 1);
-      word.judge(onThreeServers(100), 3);
+      word.judge(onThreeServers(100), 3, true);
 
       assertThat(word.aim()).isEqualTo(new Aim(LIMIT, LIMIT, false));
       assertThat(word.isNamed()).isFalse();
@@ -62,21 +65,21 @@ class StuckWordTest {
     for (int second = 0; second < 20; second++) {
       word.holds(now += SECOND);
       word.see(LIMIT, 100 + second, LIMIT, SECOND, false, now);
-      word.judge(onThreeServers(3 * LIMIT), 4);
+      word.judge(onThreeServers(3 * LIMIT), 4, true);
     }
     assertThat(word.isNamed()).isFalse();
 
     see(LIMIT, true, 4);
-    word.judge(onThreeServers(3 * LIMIT), 4);
+    word.judge(onThreeServers(3 * LIMIT), 4, true);
     assertThat(word.aim().cap()).isEqualTo(45);
   }
 
   @Test
   void whileWritesWaitItsExcuseLastsUntilItHasRoomForMoreThanOne() {
     see(LIMIT, true, 4);
-    word.judge(onThreeServers(3 * LIMIT), 4);
+    word.judge(onThreeServers(3 * LIMIT), 4, true);
     see(LIMIT - 1, true, 1);
-    word.judge(onThreeServers(3 * (LIMIT - 1)), 4);
+    word.judge(onThreeServers(3 * (LIMIT - 1)), 4, true);
     assertThat(word.aim().excused()).isTrue();
 
     see(LIMIT - 2, true, 1);
@@ -87,7 +90,7 @@ class StuckWordTest {
   void aWriteThatHasOutwaitedOneWordDoesNotWaitAsLongForTheNext() {
     jammed = true;
     see(LIMIT, true, 1);
-    word.judge(onThreeServers(3 * LIMIT), 4);
+    word.judge(onThreeServers(3 * LIMIT), 4, true);
 
     assertThat(word.aim().excused()).isTrue();
   }
@@ -98,7 +101,7 @@ class StuckWordTest {
       word.holds(now += SECOND);
       word.see(LIMIT, 3 * LIMIT, LIMIT, 0, false, now);
     }
-    word.judge(onThreeServers(3 * LIMIT), 4);
+    word.judge(onThreeServers(3 * LIMIT), 4, true);
 
     assertThat(word.isNamed()).isFalse();
   }
@@ -108,7 +111,7 @@ class StuckWordTest {
     word.holds(now);
     word.see(495, 2_330, 500, SECOND, false, now);
     assertThat(word.needsJudging()).isTrue();
-    word.judge(List.of(new Holding(2_330, List.of(0, 1, 2, 3, 4))), 6);
+    word.judge(List.of(new Holding(2_330, List.of(0, 1, 2, 3, 4))), 6, true);
 
     assertThat(word.aim()).isEqualTo(new Aim(490, 500, false));
   }
@@ -116,8 +119,8 @@ class StuckWordTest {
   @Test
   void movesAreForcedUntilItIsLevelAndItThenLosesItsName() {
     see(60, false, 1);
-    word.judge(onThreeServers(180), 6);
-    word.judge(List.of(new Holding(180, List.of(0, 1, 2, 3, 4))), 6);
+    word.judge(onThreeServers(180), 6, true);
+    word.judge(List.of(new Holding(180, List.of(0, 1, 2, 3, 4))), 6, true);
     see(50, false, 30);
     assertThat(word.isNamed()).isTrue();
     assertThat(word.aim().forcesMoves()).isTrue();

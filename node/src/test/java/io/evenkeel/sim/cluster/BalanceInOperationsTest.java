@@ -10,11 +10,13 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.DiskSpace.Level;
 import io.evenkeel.testing.KnownBug;
+import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Balance through drains, full disks, growth and the return of a server. */
@@ -22,26 +24,40 @@ class BalanceInOperationsTest {
   private static final double PROMISE = 1.3;
 
   @Test
-  @KnownBug(
-      value = "draining-server-takes-the-crowded-word",
-      failsAt = "the draining server's part")
   void aDrainingServerTakesNoMoreOfAnUploadThanTheOthers() {
     whileTheLastDrains(words -> words.write(range(10_000, 10_900), _ -> "remote"));
   }
 
   @Test
-  @KnownBug(value = "edits-crowd-a-draining-server", failsAt = "the draining server's part")
   void norOfAWordThatEditsBring() {
     whileTheLastDrains(
         words -> words.write(words.idsOn(words.servers().getLast(), 300), _ -> "remote"));
   }
 
+  @Test
+  void norOfOneThatTheOthersLose() {
+    whileTheLastDrains(
+        "remote cook",
+        words -> {
+          int[] ids =
+              words.servers().stream()
+                  .limit(5)
+                  .flatMapToInt(each -> words.idsOn(each, 250))
+                  .toArray();
+          words.write(Arrays.stream(ids), _ -> "cook");
+        });
+  }
+
   private static void whileTheLastDrains(Consumer<Words> writes) {
+    whileTheLastDrains("cook", writes);
+  }
+
+  private static void whileTheLastDrains(String title, Consumer<Words> writes) {
     play(
         6,
         24,
         words -> {
-          words.write(range(0, 3_000), _ -> "cook");
+          words.write(range(0, 3_000), _ -> title);
           words.refresh();
           words.ask("POST /_evenkeel/drain/" + words.servers().getLast());
 
@@ -58,7 +74,6 @@ class BalanceInOperationsTest {
   }
 
   @Test
-  @KnownBug(value = "full-disk-starts-endless-moves", failsAt = "the moves at rest")
   void listingsComeToRestOnceAFullServerHasHandedItsGroupsOver() {
     var random = new Random(1);
     play(
@@ -81,20 +96,15 @@ class BalanceInOperationsTest {
                   () -> "the full server keeps groups");
           words.run().pass(20);
 
-          long before = moved(words);
+          long before = words.moved();
           words.run().pass(5);
 
           assertThat(before).isPositive();
-          assertThat(moved(words) - before).as("the moves at rest").isZero();
+          assertThat(words.moved() - before).as("the moves at rest").isZero();
         });
   }
 
-  private static long moved(Words words) {
-    return words.ask("GET /_evenkeel/balance").path("moved").asLong();
-  }
-
   @Test
-  @KnownBug(value = "outage-ends-a-filling-early", failsAt = "the empty server is filling")
   void aNewServerIsStillFillingAfterTheOldOnesWereDown() {
     play(
         3,
@@ -124,7 +134,6 @@ class BalanceInOperationsTest {
   }
 
   @Test
-  @KnownBug(value = "readmission-waits-for-filling-above-24-servers", failsAt = "the wait to join")
   void oneOf25ServersJoinsAtOnceIfTheWordsAreLevel() {
     play(
         25,
@@ -140,7 +149,7 @@ class BalanceInOperationsTest {
 
           away.node.resume();
           long returnedNanos = words.run().world.nowNanos();
-          words.awaitJoin(away);
+          words.awaitTakeover(List.of(away));
           var wait = Duration.ofNanos(words.run().world.nowNanos() - returnedNanos);
 
           assertThat(words.ratio("cook", words.servers())).isLessThan(1.2);
@@ -149,32 +158,56 @@ class BalanceInOperationsTest {
   }
 
   @Test
-  @KnownBug(value = "unlevel-at-a-return", failsAt = "the ratio at the return")
-  void aWordIsLevelAtAServersReturnThoughAnotherIsDown() {
+  void aWordIsLevelWhenTheLastOfTwoServersHasReturned() {
     play(
         5,
         10,
         words -> {
-          ServerProcess away = words.servers().get(3);
-          away.kill();
-          words.run().pass(5);
+          ServerProcess first = words.servers().get(3);
+          ServerProcess last = words.servers().getLast();
+          first.kill();
+          words.run().pass(1);
           words.write(range(0, 600), _ -> "cook");
-          words.refresh();
-          words.servers().getLast().kill();
-          words.run().pass(5);
+          last.kill();
 
-          away.start();
-          words.awaitJoin(away);
+          first.start();
+          words.awaitTakeover(List.of(first));
+          words.write(range(600, 1_200), _ -> "nurse");
+          last.start();
+          words.awaitTakeover(List.of(last));
 
-          assertThat(words.ratio("cook", words.servers().subList(0, 4)))
-              .as("the ratio at the return")
-              .isLessThanOrEqualTo(PROMISE);
+          assertThat(words.ratio("cook", words.servers())).isLessThanOrEqualTo(PROMISE);
+          assertThat(words.ratio("nurse", words.servers())).isLessThanOrEqualTo(PROMISE);
         });
   }
 
   @Test
+  void aServerThatLacksManyListingsIsInSyncLongBeforeItTakesOver() {
+    play(
+        4,
+        8,
+        words -> {
+          ServerProcess away = words.servers().getLast();
+          away.kill();
+          words.run().pass(1);
+          words.write(range(0, 2_000), _ -> "cook");
+
+          away.start();
+          words.awaitJoin(away);
+          assertThat(away.entryIn(words.run().cluster.map()).isReturning()).isTrue();
+          assertThat(words.ratio("cook", words.servers())).isGreaterThan(PROMISE);
+          assertThat(words.ask("GET /_cluster/health").path("problems").toString())
+              .contains("Returning: " + away);
+
+          words.awaitTakeover(List.of(away));
+          assertThat(words.ratio("cook", words.servers())).isLessThanOrEqualTo(PROMISE);
+        });
+  }
+
+  /** No neighbour can cover for them, so they answer before the word is level. */
+  @Test
   @KnownBug(value = "unlevel-at-a-return", failsAt = "the ratio at the return")
-  void soIsOneWhenAllServersStartAfterOneHadBeenAway() {
+  void aWordIsLevelWhenAllServersStartAfterOneHadBeenAway() {
     play(
         4,
         8,
@@ -191,6 +224,32 @@ class BalanceInOperationsTest {
           assertThat(words.ratio("cook", words.servers()))
               .as("the ratio at the return")
               .isLessThanOrEqualTo(PROMISE);
+        });
+  }
+
+  @Test
+  void listingsOfOneGroupThatShareManyRareWordsAreAllTaken() {
+    var random = new Random(1);
+    play(
+        6,
+        12,
+        words -> {
+          words.write(range(0, 600), _ -> "cook");
+          words.refresh();
+          var ranges = words.run().cluster.map().ranges();
+          IntStream ids =
+              IntStream.iterate(2_000, id -> id + 1)
+                  .filter(id -> ranges.groupOf(Hashes.of(Integer.toString(id))) == 0);
+
+          words.write(
+              ids.limit(280),
+              _ ->
+                  random
+                      .ints(0, 40)
+                      .distinct()
+                      .limit(20)
+                      .mapToObj(word -> "w" + word)
+                      .collect(joining(" ")));
         });
   }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
@@ -64,7 +65,8 @@ class BalanceLimitsTest {
 
   private boolean isWhole() {
     ClusterMap map = run.cluster.map();
-    return map.groups().stream().allMatch(group -> map.serving(group).size() == 3);
+    return map.groups().stream().allMatch(group -> map.serving(group).size() == 3)
+        && map.servers().stream().noneMatch(ServerInfo::isReturning);
   }
 
   @Test

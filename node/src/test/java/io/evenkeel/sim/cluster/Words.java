@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.ServerInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,6 +43,10 @@ record Words(BackupScript run) {
   void refresh() {
     ask("POST /a/_refresh");
     run.pass(3);
+  }
+
+  long moved() {
+    return ask("GET /_evenkeel/balance").path("moved").asLong();
   }
 
   JsonNode ask(String request) {
@@ -91,6 +96,17 @@ record Words(BackupScript run) {
             },
             Duration.ofMinutes(1));
     assertThat(joined).as("%s has joined", server).isTrue();
+  }
+
+  /** Returns as soon as all these servers are in sync and answer for their own shares. */
+  void awaitTakeover(List<ServerProcess> servers) {
+    servers.forEach(this::awaitJoin);
+    assertThat(
+            run.world.runUntil(
+                () -> run.cluster.map().servers().stream().noneMatch(ServerInfo::isReturning),
+                Duration.ofMinutes(1)))
+        .as("%s have taken over", servers)
+        .isTrue();
   }
 
   List<ServerProcess> servers() {

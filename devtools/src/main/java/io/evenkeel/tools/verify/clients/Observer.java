@@ -16,6 +16,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,10 +48,18 @@ public final class Observer {
 
   /** The names of the servers that are up. */
   public static List<String> servers(Routers routers) {
-    return status(routers)
+    return names(status(routers), server -> isIn("up", server));
+  }
+
+  private static boolean isIn(String state, JsonNode server) {
+    return server.path("state").asText().equals(state);
+  }
+
+  private static List<String> names(JsonNode status, Predicate<JsonNode> which) {
+    return status
         .path("servers")
         .valueStream()
-        .filter(server -> server.path("state").asText().equals("up"))
+        .filter(which)
         .map(server -> server.path("name").asText())
         .toList();
   }
@@ -63,14 +72,14 @@ public final class Observer {
     int router = routers.any();
     JsonNode before = status(router);
     noteLevel(before.path("feature_level").asInt());
-    boolean healthy = soundness.isHealthy(before);
+    boolean healthy = soundness.isHealthy(before, session.recorder().now());
     JsonNode balance = balance(router);
     JsonNode worst = balance.path("worst");
     String word = worst.path("word").asText();
     healthyLooks = healthy ? healthyLooks + 1 : 0;
     boolean counts = healthy && healthyLooks % LOOKS_PER_COUNT == 0 && !word.isEmpty();
     double counted = counts && !session.listings().isGuest() ? countedRatio(worst) : 0;
-    healthy &= soundness.isHealthy(status(router));
+    healthy &= soundness.isHealthy(status(router), session.recorder().now());
     double ratio = worst.path("ratio").asDouble();
     long moved = balance.path("moved").asLong();
     boolean filling = Soundness.anyFills(before) || !balance.path("filling").isEmpty();
@@ -219,21 +228,35 @@ public final class Observer {
   /**
    * Returns 0 if some server could not be counted, or the word is too rare for the promise. A
    * listing that moves between two servers' counts may be in neither, so the whole index is counted
-   * before and after, and the mean is of the highest total.
+   * before and after, and the mean is of the highest total. A server that is draining or has no
+   * group is in the maximum, but not in the mean.
    */
   private double countedRatio(String index, String word) {
-    List<String> servers = servers(routers);
+    JsonNode status = status(routers);
+    List<String> sharing =
+        names(status, each -> isIn("up", each) && each.path("groups").asInt() > 0);
+    List<String> leaving =
+        names(
+            status,
+            each ->
+                (isIn("up", each) || isIn("draining", each))
+                    && !sharing.contains(each.path("name").asText()));
     String all = whole(index, "/_count");
     long before = count(all, word);
-    LongSummaryStatistics counts =
-        servers.stream()
-            .gather(Gatherers.mapConcurrent(COUNTS_AT_ONCE, server -> count(server, index, word)))
-            .mapToLong(count -> count)
-            .summaryStatistics();
-    double total = Math.max(counts.getSum(), Math.max(before, count(all, word)));
-    return servers.isEmpty() || counts.getMin() < 0 || total / servers.size() < LEAST_MEAN
+    LongSummaryStatistics counts = counts(sharing, index, word);
+    LongSummaryStatistics others = counts(leaving, index, word);
+    double total = Math.max(counts.getSum(), Math.max(before, count(all, word)) - others.getSum());
+    counts.combine(others);
+    return sharing.isEmpty() || counts.getMin() < 0 || total / sharing.size() < LEAST_MEAN
         ? 0
-        : counts.getMax() / (total / servers.size());
+        : counts.getMax() / (total / sharing.size());
+  }
+
+  private LongSummaryStatistics counts(List<String> servers, String index, String word) {
+    return servers.stream()
+        .gather(Gatherers.mapConcurrent(COUNTS_AT_ONCE, server -> count(server, index, word)))
+        .mapToLong(count -> count)
+        .summaryStatistics();
   }
 
   /** Returns -1 if the server's listings could not all be counted. */

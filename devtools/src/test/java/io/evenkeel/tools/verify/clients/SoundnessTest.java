@@ -11,8 +11,8 @@ class SoundnessTest {
 
   @Test
   void theColourDoesNotMatter() {
-    assertThat(soundness.isHealthy(status("up", false, 8).put("health", "yellow"))).isTrue();
-    assertThat(soundness.isHealthy(status("draining", false, 8))).isTrue();
+    assertThat(isHealthy(status("up", false, 8).put("health", "yellow"))).isTrue();
+    assertThat(isHealthy(status("draining", false, 8))).isTrue();
   }
 
   @Test
@@ -20,28 +20,42 @@ class SoundnessTest {
     ObjectNode idleCoordinator = status("up", false, 8);
     idleCoordinator.withArray("/coordinators").addObject().put("working", false);
 
-    assertThat(soundness.isHealthy(idleCoordinator)).isFalse();
-    assertThat(soundness.isHealthy(status("down", false, 8))).isFalse();
-    assertThat(soundness.isHealthy(status("up", false, 7))).isFalse();
-    assertThat(soundness.isHealthy(ClientJson.object())).isFalse();
+    assertThat(isHealthy(idleCoordinator)).isFalse();
+    assertThat(isHealthy(status("down", false, 8))).isFalse();
+    assertThat(isHealthy(status("up", false, 7))).isFalse();
+    assertThat(isHealthy(ClientJson.object())).isFalse();
   }
 
   @Test
   void onlyTheFirstFillingOfAServerExcusesIt() {
-    assertThat(soundness.isHealthy(status("up", true, 8))).isFalse();
-    assertThat(soundness.isHealthy(status("up", false, 8))).isTrue();
-    assertThat(soundness.isHealthy(status("up", true, 8))).isTrue();
+    assertThat(isHealthy(status("up", true, 8))).isFalse();
+    assertThat(isHealthy(status("up", false, 8))).isTrue();
+    assertThat(isHealthy(status("up", true, 8))).isTrue();
   }
 
   @Test
   void aServerThatReturnsIsOldButOneThatTakesADrainedServersNameIsNew() {
-    soundness.isHealthy(status("up", false, 8));
-    soundness.isHealthy(status("down", false, 7));
-    soundness.isHealthy(ClientJson.object());
-    assertThat(soundness.isHealthy(status("up", true, 8))).isTrue();
+    isHealthy(status("up", false, 8));
+    isHealthy(status("down", false, 7));
+    isHealthy(ClientJson.object());
+    assertThat(isHealthy(status("up", true, 8))).isTrue();
 
-    soundness.isHealthy(status("draining", false, 8));
-    assertThat(soundness.isHealthy(status("up", true, 8))).isFalse();
+    isHealthy(status("draining", false, 8));
+    assertThat(isHealthy(status("up", true, 8))).isFalse();
+  }
+
+  @Test
+  void aServerThatLeavesItsSharesToItsNeighboursExcusesItFor15Seconds() {
+    ObjectNode covered = status("up", false, 8);
+    covered.withObject("/servers/0").put("returning", true);
+    soundness.isHealthy(status("down", false, 7), 60_000_000);
+
+    assertThat(soundness.isHealthy(covered, 75_000_000)).isFalse();
+    assertThat(soundness.isHealthy(covered, 75_000_001)).isTrue();
+  }
+
+  private boolean isHealthy(ObjectNode status) {
+    return soundness.isHealthy(status, 0);
   }
 
   private static ObjectNode status(String state, boolean filling, int wholeGroups) {
