@@ -140,7 +140,7 @@ final class Watcher {
         LOG.info("No write waits for balance now: a server is away, filling or counting its words");
       }
     }
-    loads.watch(watch.watched(), watch.leaving(), watch.sharing(), promised);
+    loads.watch(watch.watched(), watch.roles(), watch.sharing(), promised);
   }
 
   private static Stream<Integer> watchedFilling(Watch now) {
@@ -166,7 +166,7 @@ final class Watcher {
     double mean = loads.means().bySlot()[SteeredWords.TOTAL];
     double partners =
         now.watched().stream()
-            .filter(id -> !now.filling().contains(id) && !now.leaving().contains(id))
+            .filter(id -> !now.filling().contains(id) && now.isSharing(id))
             .flatMap(id -> Stream.ofNullable(listingsOn(id)))
             .mapToInt(Integer::intValue)
             .average()
@@ -216,7 +216,7 @@ final class Watcher {
         return false;
       }
     }
-    now.leaving().forEach(totals::remove);
+    totals.keySet().removeIf(id -> !now.isSharing(id));
     double mean = totals.values().stream().mapToInt(Integer::intValue).average().orElse(0);
     double lacking =
         watchedFilling(now)

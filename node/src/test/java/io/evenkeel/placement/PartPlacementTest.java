@@ -16,6 +16,7 @@ import io.evenkeel.placement.gate.Passes;
 import io.evenkeel.placement.gate.Shortages;
 import io.evenkeel.placement.gate.Tickets;
 import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.placement.rule.Watch;
 import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -50,7 +51,8 @@ class PartPlacementTest {
     }
     int[] candidates = IntStream.range(0, members).toArray();
     var loads = new Loads(0);
-    loads.watch(IntStream.of(candidates).boxed().toList(), List.of(), members, true);
+    List<Integer> watched = IntStream.of(candidates).boxed().toList();
+    loads.watch(watched, Watch.allSharing(watched), members, true);
     // The word is in every listing, and so is no burst, for which the leader would insist at once.
     SteeredWords list = SteeredWords.NONE.revised(WORDS, new long[0]);
     loads.steer(Means.of(list, new float[] {35, 35}, Set.of()));

@@ -8,6 +8,7 @@ import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.rule.Watch;
 import io.evenkeel.placement.rule.WordChange;
+import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
@@ -15,6 +16,7 @@ import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class WatcherTest {
@@ -51,7 +53,8 @@ class WatcherTest {
 
   @Test
   void allIsClaimedAtOnceIfAServerHasItsGroupsAndLacksOnlyAFewListings() {
-    watcher.mapChanged(new Watch(SERVERS, List.of(), SERVERS, SERVERS, 3, List.of(2), true, true));
+    watcher.mapChanged(
+        new Watch(SERVERS, Watch.allSharing(SERVERS), SERVERS, SERVERS, 3, List.of(2), true, true));
 
     report(1_000, 1_000, 500);
     assertThat(loads.binds(0)).isTrue();
@@ -129,6 +132,20 @@ class WatcherTest {
     assertThat(loads.listingsOf(INDEX, WordChange.adding(new long[] {5}))).isEqualTo(10_000);
   }
 
+  @Test
+  void inALargeClusterWritesWaitUnlessFillingServersLeaveTheOthersWellAboveTheMean() {
+    loads.steer(Means.of(SteeredWords.NONE, new float[] {1_000}, Set.of()));
+    watcher.mapChanged(
+        new Watch(
+            SERVERS, Watch.allSharing(SERVERS), SERVERS, SERVERS, 30, List.of(28, 29), true, true));
+
+    report(1_020, 1_000, 1_010);
+    assertThat(loads.binds(0)).isTrue();
+
+    report(1_080, 1_060, 1_070);
+    assertThat(loads.binds(0)).isFalse();
+  }
+
   private int[] place(int listings) {
     int[] placed = new int[SERVERS.size()];
     for (int i = 0; i < listings; i++) {
@@ -142,7 +159,15 @@ class WatcherTest {
 
   private void watch(boolean inSync, Integer... filling) {
     watcher.mapChanged(
-        new Watch(SERVERS, List.of(), SERVERS, SERVERS, 3, List.of(filling), inSync, false));
+        new Watch(
+            SERVERS,
+            Watch.allSharing(SERVERS),
+            SERVERS,
+            SERVERS,
+            3,
+            List.of(filling),
+            inSync,
+            false));
   }
 
   private void report(int... totals) {

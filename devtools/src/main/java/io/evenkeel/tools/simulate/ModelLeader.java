@@ -8,6 +8,7 @@ import io.evenkeel.placement.moves.Planner;
 import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;
+import io.evenkeel.placement.rule.Watch;
 import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
@@ -88,7 +89,8 @@ final class ModelLeader {
 
   void watch(List<Integer> servers, int upServers, boolean healthy) {
     watched = servers;
-    loads.watch(servers, List.of(), upServers, healthy && method == Method.EVENKEEL);
+    loads.watch(
+        servers, Watch.allSharing(servers), upServers, healthy && method == Method.EVENKEEL);
   }
 
   boolean hasWritesWaiting() {

@@ -1,6 +1,7 @@
 package io.evenkeel.placement.rule;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import io.evenkeel.map.BalanceRoles.Role;
 import io.evenkeel.placement.bank.Claim;
 import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Influx;
@@ -31,6 +32,7 @@ public final class Loads {
   /** Those of them that are in the means. */
   private List<ServerView> sharing = List.of();
 
+  private Map<Integer, Role> roles = Map.of();
   private int servers = 1;
   private Map<Long, Integer> indexSizes = Map.of();
 
@@ -56,27 +58,26 @@ public final class Loads {
   /**
    * Sets whose counts matter here.
    *
-   * @param leaving those of them that are in no mean
+   * @param held the roles of those, and of any others whose room must be claimed
    * @param inMeans how many servers the means are over
    * @param healthy whether the promise applies, so that writes wait for it
    */
   public synchronized void watch(
-      List<Integer> ids, List<Integer> leaving, int inMeans, boolean healthy) {
+      List<Integer> ids, Map<Integer, Role> held, int inMeans, boolean healthy) {
     servers = Math.max(1, inMeans);
     promised = healthy;
-    if (ids.equals(watched.stream().map(view -> view.server).toList())
-        && watched.stream().allMatch(view -> view.leaving == leaving.contains(view.server))) {
+    if (ids.equals(watched.stream().map(view -> view.server).toList()) && held.equals(roles)) {
       return;
     }
+    roles = held;
     var next = new ArrayList<ServerView>();
     for (int id : ids) {
       ServerView view = byServer.get(id);
       next.add(view != null ? view : new ServerView(id, means));
-      next.getLast().leaving = leaving.contains(id);
     }
 
     watched = next;
-    sharing = next.stream().filter(view -> !view.leaving).toList();
+    sharing = next.stream().filter(view -> held.get(view.server) == Role.SHARING).toList();
     byServer.clear();
     next.forEach(view -> byServer.put(view.server, view));
     outdated = true;
@@ -228,7 +229,7 @@ public final class Loads {
 
   /** The same for one server. */
   public synchronized boolean binds(int server) {
-    return promised && byServer.containsKey(server);
+    return promised && roles.containsKey(server);
   }
 
   /**
@@ -236,11 +237,11 @@ public final class Loads {
    * mean, so it may lose any.
    */
   public synchronized Claim owedTo(int server, Claim claim) {
-    ServerView view = byServer.get(server);
-    if (!promised || view == null) {
+    Role role = promised ? roles.get(server) : null;
+    if (role == null) {
       return Claim.NOTHING;
     }
-    return view.leaving ? Claim.gaining(claim.gained()) : claim;
+    return role == Role.LEAVING ? Claim.gaining(claim.gained()) : claim;
   }
 
   /**

@@ -15,9 +15,6 @@ final class ServerView {
   /** False until the server has reported. Its counts are taken to be the means meanwhile. */
   boolean known;
 
-  /** Whether it is held to the caps, but is in no mean. */
-  boolean leaving;
-
   /** The reported counts, by slot. The array may be shared, and is never changed. */
   int[] counts = {};
 

@@ -1,17 +1,21 @@
 package io.evenkeel.placement.rule;
 
 import io.evenkeel.map.BalanceRoles;
+import io.evenkeel.map.BalanceRoles.Role;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * What a map means for one server's part in placement.
  *
  * @param watched the servers whose counts it needs as a leader, ascending
- * @param leaving those of them that are in no mean
+ * @param roles of those, and of the other counted servers of its groups, any of which it may come
+ *     to lead
  * @param watchers the servers that need its counts
  * @param leaders the leaders of its groups, which can change its counts
  * @param sharing how many servers the means are over
@@ -21,7 +25,7 @@ import java.util.stream.Stream;
  */
 public record Watch(
     List<Integer> watched,
-    List<Integer> leaving,
+    Map<Integer, Role> roles,
     List<Integer> watchers,
     List<Integer> leaders,
     int sharing,
@@ -44,15 +48,9 @@ public record Watch(
   public static Watch of(ClusterMap map, BalanceRoles roles, int self, List<Group> own) {
     List<Group> led = own.stream().filter(group -> group.leader() == self).toList();
     List<Integer> leaders = own.stream().map(Group::leader).distinct().sorted().toList();
-    List<Integer> partners =
-        led.stream()
-            .flatMap(group -> Stream.concat(group.members().stream(), group.owners().stream()))
-            .filter(roles::isCounted)
-            .distinct()
-            .sorted()
-            .toList();
+
     boolean all = coversAll(roles.sharing().size());
-    List<Integer> watched = all ? roles.counted() : partners;
+    List<Integer> watched = all ? roles.counted() : countedIn(led, roles);
     // Nothing can move to or from a member that is away, so waiting for moves would be no use. A
     // group that is being handed over keeps all its copies, and moves go on between them.
     // A leader that watches every server can be held up by any of them, and so by any group.
@@ -65,12 +63,32 @@ public record Watch(
             : leaders;
     return new Watch(
         watched,
-        watched.stream().filter(id -> !roles.isSharing(id)).toList(),
+        (all ? watched : countedIn(own, roles))
+            .stream().collect(Collectors.toMap(id -> id, roles::of)),
         watchers,
         leaders,
         roles.sharing().size(),
         roles.filling(),
         healthy,
         needed.stream().allMatch(g -> map.allMembersServe(g) && g.leavingOwners().isEmpty()));
+  }
+
+  private static List<Integer> countedIn(List<Group> groups, BalanceRoles roles) {
+    return groups.stream()
+        .flatMap(group -> Stream.concat(group.members().stream(), group.owners().stream()))
+        .filter(roles::isCounted)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** The roles of servers of which none is leaving. */
+  public static Map<Integer, Role> allSharing(List<Integer> servers) {
+    return servers.stream().collect(Collectors.toMap(id -> id, _ -> Role.SHARING));
+  }
+
+  /** Whether the server is in the means. */
+  public boolean isSharing(int server) {
+    return roles.get(server) == Role.SHARING;
   }
 }

@@ -46,7 +46,8 @@ class CountReporterTest extends CountingServer {
     counter.onChange(reporter::countsChanged);
     List<Integer> first = List.of(0);
     reporter.mapChanged(
-        maps.current(), new Watch(first, List.of(), first, first, 4, List.of(), true, true));
+        maps.current(),
+        new Watch(first, Watch.allSharing(first), first, first, 4, List.of(), true, true));
     world.runFor(Duration.ofSeconds(1));
   }
 

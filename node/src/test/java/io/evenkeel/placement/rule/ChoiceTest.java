@@ -55,7 +55,8 @@ class ChoiceTest {
   @Test
   void aNewIndexsListingsDoNotPileUpOnTheEmptiestServerWhileNoCapStopsThem() {
     leader = new Leaders(counts(9_000), counts(8_600), counts(9_000));
-    leader.loads.watch(List.of(0, 1, 2), List.of(), SERVERS.length, /* healthy= */ false);
+    leader.loads.watch(
+        List.of(0, 1, 2), Watch.allSharing(List.of(0, 1, 2)), SERVERS.length, /* healthy= */ false);
 
     int[] placed = new int[SERVERS.length];
     for (int idHash = 0; idHash < 300; idHash++) {

@@ -20,7 +20,7 @@ public final class Leaders {
 
   /** Starts from each server's total and then its counts of words 1, 2 and so on. */
   public Leaders(int[]... counts) {
-    loads.watch(List.of(0, 1, 2), List.of(), SERVERS.length, true);
+    loads.watch(List.of(0, 1, 2), Watch.allSharing(List.of(0, 1, 2)), SERVERS.length, true);
     steer(LongStream.range(1, counts[0].length).toArray());
     report(0, 0, counts);
   }

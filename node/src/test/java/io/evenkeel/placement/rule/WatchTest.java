@@ -26,6 +26,19 @@ class WatchTest {
     assertThat(SERVERS).noneMatch(server -> isHealthy(maps.current(), server));
   }
 
+  @Test
+  void inALargeClusterAServerClaimsRoomInAGroupFromItsFirstWriteAsLeader() {
+    ClusterMap map = FirstAssignment.example(40, 160, 3, 1);
+    Watch watch = Watch.of(map, new BalanceRoles(map), 0, map.groupsOf(0));
+    var loads = new Loads(0);
+
+    loads.watch(watch.watched(), watch.roles(), watch.sharing(), true);
+
+    assertThat(map.groupsOf(0).stream().flatMap(group -> group.members().stream()))
+        .anyMatch(server -> !watch.watched().contains(server))
+        .allMatch(loads::binds);
+  }
+
   private static boolean isHealthy(ClusterMap map, int server) {
     return Watch.of(map, new BalanceRoles(map), server, map.groupsOf(server)).healthy();
   }

@@ -29,6 +29,14 @@ class FillsTest {
   }
 
   @Test
+  void aLargeServerGoesOnFillingThoughItGainsUnderAHundredthInTenSeconds() {
+    for (int second = 0; second < 60; second++) {
+      long now = Duration.ofSeconds(second).toNanos();
+      assertThat(fills.finished(Map.of(7, 2_000 * second), 4_000_000, LEVEL, false, now)).isEmpty();
+    }
+  }
+
+  @Test
   void aServerThatReturnsWithTooManyListingsIsDoneWhenItHasShedThem() {
     for (int second = 0; second < 15; second++) {
       assertThat(at(second, 1_200 - 10 * second)).isEmpty();

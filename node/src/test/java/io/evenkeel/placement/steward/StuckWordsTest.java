@@ -65,6 +65,16 @@ class StuckWordsTest {
   }
 
   @Test
+  void aSecondDrainAtTheSameMomentWaitsIfTheWordsSpareOnlyOne() {
+    counts = new int[] {118, 118, 118, 73, 73};
+    assertThat(mayDrain()).isTrue();
+
+    assertThat(drains.mayStart(2, maps.current(), state())).isFalse();
+    review();
+    assertThat(drains.mayStart(2, maps.current(), state())).isFalse();
+  }
+
+  @Test
   void aDrainWaitsForTheMovesThatKeepAWordLevelWithoutItsServer() {
     counts = new int[] {126, 126, 83, 83, 82};
     assertThat(mayDrain()).isFalse();
@@ -84,7 +94,7 @@ class StuckWordsTest {
       assertThat(secondsWaitedOf(5)).as("at %d", most).isEqualTo(5);
     }
 
-    counts = new int[] {1_190, 1_260, 900, 830, 820};
+    counts = new int[] {1_190, 1_190, 970, 830, 820};
     assertThat(secondsWaitedOf(5)).isEqualTo(1);
   }
 
@@ -121,7 +131,10 @@ class StuckWordsTest {
         node,
         count ->
             CompletableFuture.completedFuture(
-                counted(count.without().contains(id) ? WordTally.NONE : tallyOf(id))),
+                counted(
+                    count.without().contains(id)
+                        ? WordTally.ofLeaving(id, tallyOf(id).max())
+                        : tallyOf(id))),
         (one, other) -> counted(one.tally().merge(other.tally())));
     own.register(
         CountGroups.class,
