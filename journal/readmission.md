@@ -68,3 +68,23 @@ In an earlier upgrade one look, at 1.309x, came just after the last restart, whi
 It now asks for 1.29x. That fits, but is no proof: on a starved machine the leaders' trust of 1 s could also have lapsed.
 
 Before that change, `bin/try-upgrade` from this build to itself, which is all at level 17, exited with 0. Its nine readmissions took 1.8 to 8.2 s. The worst word reached 2.30x while a server was away, and 1.28x in 242 healthy looks.
+
+## Joining at once
+
+All of the above tied the third copy to the words, so three timers had to cut the wait short: 1 s, 15 s and 20 s. Each was a way to join unlevelled. From feature level 18 the two are separate.
+The server joins each group as soon as it can, and the map marks it as returning. Routers then ask its neighbours for its shares, as they did while it was away. `Takeover` clears the mark after the same count as before, and has no limit.
+
+| The mark is kept | Verdict |
+|---|---|
+| Nowhere: the server refuses searches | Every search would pay a second round trip, and status could not say it. |
+| As the mark of a filling | A new server would answer nothing for the many minutes that it fills. |
+| In the registry | Each return would count as a change of the catalogue. |
+| **In the server's entry** | Chosen. `map.log` gets format 18. Servers store the map as before, without the mark, since they use that copy only to judge later maps. |
+
+The mark is the version of the join, so a late command cannot end a later return. While another server is away, no promise is due and two servers' covers would be costly, so it takes over at once, and the last to return waits.
+A neighbour that is filling does not cover. Otherwise the first server to be ready after a whole restart would answer for all.
+
+This makes no search quicker, and no word level sooner. The gains are the third copy, which is back as soon as the index is, and that a server answers for its shares only when the promise holds.
+`verify` lets a returning server excuse the cluster for 15 s, the old limit, and then judges every look. The cost is that neighbours cover for as long as a server that lacks many listings needs to get them.
+
+Leaders of 0.3.0 know only the old way. It stays while the level is 17, so that an upgrade keeps the promise as before, and can go with that level.

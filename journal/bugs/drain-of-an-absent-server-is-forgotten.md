@@ -1,14 +1,16 @@
 # A server that was drained while frozen joins again
 
-Status: open
+Status: fixed
 Kind: other promise
 
 **Found by** a tester of [the end of retirement](retired-server-blocks-a-restart.md), which brought it.
 
 **How it shows.** A server hangs, and the operator drains it. It wakes after two minutes, joins as a new server, and is given groups.
 
-**Cause.** A running server that finds itself gone stays out only if it has seen itself draining. One that was away never does, and the map does not say why a server is gone.
+**Cause.** A running server that found itself gone stayed out only if it had seen itself draining. One that was away never did, and the map did not say why a server was gone.
 
-**To try.** Keep that reason in the map.
+**Fix.** From feature level 18, a server's entry in the map says whether it was drained.
 
-**Test.** `OperatorSignalsIT.aServerThatWasDrainedWhileFrozenStaysOut` is expected to fail.
+**Tests.** `OperatorSignalsIT.aServerThatWasDrainedWhileFrozenStaysOut`, `BalanceRolesTest`.
+
+**Cost.** `map.log` has format 18.

@@ -5,10 +5,10 @@ Kind: balance
 
 `verify` found it in most long runs, and `VerifyIT` at random: up to 2.6x in the first looks after a server was back in sync.
 
-**Fix.** From feature level 17, the server [is given its listings before it joins](../readmission.md), for up to 15 s. `ReturningServerIT` and `VerifyIT.noHealthyLookIsAboveTheLimitEvenAtAServersReturn` test that.
+**Fix.** From feature level 18, the server joins at once, and [its neighbours answer for it until the words are level](../readmission.md#joining-at-once), however long that takes. At level 17 it is given its listings before it joins, for up to 15 s.
+`ReturningServerIT`, `ReturningOwnerTest`, `BalanceInOperationsTest` and `VerifyIT.noHealthyLookIsAboveTheLimitEvenAtAServersReturn` test that.
 
-**Open.** It joins unlevelled after those 15 s, after 1 s if another server is down, and when a whole group has stopped. It also did [during the upgrade from level 16](../readmission.md#beside-servers-of-level-16), which no longer rolls.
-`BalanceInOperationsTest.aWordIsLevelAtAServersReturnThoughAnotherIsDown` and `soIsOneWhenAllServersStartAfterOneHadBeenAway` are expected to fail.
+**Open.** When all members of a group return together, none can cover for another. They answer before the words are level, and health is yellow until they are. `BalanceInOperationsTest.aWordIsLevelWhenAllServersStartAfterOneHadBeenAway` is expected to fail.
 
 The rest of this page is from before the fix.
 
