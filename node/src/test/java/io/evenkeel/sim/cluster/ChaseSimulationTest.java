@@ -26,7 +26,7 @@ class ChaseSimulationTest {
             PinnedReaders.PINNED)) {
       assertThat(seeds.tally.of(work)).as(work).isGreaterThan(5L * SEEDS);
     }
-    for (String change : List.of(Tally.MOVED, ChaseRun.HANDOVERS, ChaseRun.RISES)) {
+    for (String change : List.of(Tally.MOVED, LaggingRun.HANDOVERS, LaggingRun.RISES)) {
       assertThat(seeds.tally.of(change)).as(change).isPositive();
     }
   }

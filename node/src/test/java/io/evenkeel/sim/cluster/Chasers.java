@@ -1,10 +1,13 @@
 package io.evenkeel.sim.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Reads that try to go back in time. While a write is under way, one member after another is asked
@@ -15,8 +18,10 @@ final class Chasers {
   private static final Duration LEAST_GAP = Duration.ofNanos(1_000);
   private static final Duration PROBE_GAP = Duration.ofMillis(6);
   private static final Duration LONGEST_PROBING = Duration.ofSeconds(6);
+  private static final Pattern NUMBER = Pattern.compile("\"number\": ?(\\d+)");
 
   private final SimCluster cluster;
+  private final Tally tally;
   private final ApiIndex index;
   private final ApiReaders readers;
   private final PinnedReaders pinned;
@@ -40,11 +45,12 @@ final class Chasers {
       ApiReaders readers,
       PinnedReaders pinned) {
     this.cluster = cluster;
+    this.tally = tally;
     this.index = index;
     this.readers = readers;
     this.pinned = pinned;
     shares = new ShareSearches(cluster, tally, index, indexId);
-    gets = new MemberGets(cluster, tally, indexId);
+    gets = new MemberGets(cluster, indexId);
     getChance = cluster.any(List.of(0.0, 0.2, 0.6));
     routerChance = cluster.any(List.of(0.0, 0.1, 0.5));
   }
@@ -79,7 +85,7 @@ final class Chasers {
     if (chance(routerChance)) {
       askARouter(id);
     } else if (chance(getChance)) {
-      gets.get(id, member);
+      get(id, member);
     } else {
       shares.searchAt(id, member, asOf);
     }
@@ -93,7 +99,7 @@ final class Chasers {
           ClusterMap asOf = shares.anyRecentMap();
           for (ServerInfo member : members(id, asOf)) {
             shares.searchAt(id, member, asOf);
-            gets.get(id, member);
+            get(id, member);
           }
           askARouter(id);
         });
@@ -101,15 +107,31 @@ final class Chasers {
     cluster.world.after(delay.plus(LEAST_GAP).plus(later), () -> shares.search(id, true));
   }
 
+  private void get(RaceHistory id, ServerInfo member) {
+    gets.get(
+        id.id,
+        member,
+        (listing, look) -> {
+          if (listing == null) {
+            id.absent(look);
+          } else {
+            var number = NUMBER.matcher(new String(listing.source(), UTF_8)).results().findFirst();
+            id.counted(Integer.parseInt(number.orElseThrow().group(1)), look);
+          }
+          tally.count(MemberGets.ANSWERED);
+        });
+  }
+
   private void askARouter(RaceHistory id) {
     if (stopped) {
       return;
     }
-    switch (cluster.random().nextInt(8)) {
+    switch (cluster.random().nextInt(9)) {
       case 0 -> readers.get(index, id);
       case 1, 2 -> readers.count(index, id, id.lastSent());
       case 3 -> pinned.scroll();
       case 4 -> pinned.searchPointInTime();
+      case 5 -> readers.export(index);
       default -> readers.searchContested(index);
     }
   }

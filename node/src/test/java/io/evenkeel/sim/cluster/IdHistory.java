@@ -64,6 +64,10 @@ final class IdHistory {
   private int floor;
   private int floorAtSend;
   private boolean busy;
+  private Object raisedBy = "";
+
+  /** Runs when the floor has risen. */
+  Runnable onRise = () -> {};
 
   IdHistory(String id, boolean external) {
     this.id = id;
@@ -79,6 +83,13 @@ final class IdHistory {
 
   int floor() {
     return floor;
+  }
+
+  /** Whether the write at the floor may have made a new listing, which a search may still lack. */
+  boolean mayBeNew() {
+    Write write = writes.get(floor);
+    return !write.deletes()
+        && (write.result == null || write.result.effect() != WriteResult.Effect.UPDATED);
   }
 
   boolean busy() {
@@ -154,7 +165,15 @@ final class IdHistory {
     checkVersion(write, written);
     write.fate = Fate.ACKNOWLEDGED;
     write.acknowledgedNanos = nowNanos;
-    floor = write.number;
+    raiseFloor(write, "its acknowledgement");
+  }
+
+  private void raiseFloor(Write write, Object by) {
+    if (write.number > floor) {
+      floor = write.number;
+      raisedBy = by;
+      onRise.run();
+    }
   }
 
   /** Each write raises the version once at most, so one that was applied twice shows here. */
@@ -201,7 +220,7 @@ final class IdHistory {
     Write write = origin(listing, floorAtStart, where);
     // An absence is put down to the earliest delete that could have caused it.
     write.seen = true;
-    floor = Math.max(floor, write.number);
+    raiseFloor(write, where);
   }
 
   /** Checks what a leased server's store holds, which may be a tombstone. */
@@ -255,6 +274,8 @@ final class IdHistory {
 
   private Violation broken(String what) {
     List<Write> recent = writes.subList(Math.max(0, writes.size() - 6), writes.size());
-    return new Violation(id + ": " + what + "; the last writes are " + recent);
+    return new Violation(
+        "%s: %s; #%d is known by %s; the last writes are %s"
+            .formatted(id, what, floor, raisedBy, recent));
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.sim.cluster;
 
+import io.evenkeel.replication.SimIndex;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimThreads;
@@ -28,8 +29,8 @@ final class Lags {
     ROUTER_CUT
   }
 
-  /** Two clocks then differ by just the 2% that is allowed. */
-  private static final double MOST_DRIFT = 0.0099;
+  /** They differ by just the 2% that is allowed. The checks of the 2 s allow for no slower one. */
+  private static final List<Double> DRIFTS = List.of(-0.007, 0.01285);
 
   private static final Duration USUAL_SYNC = Duration.ofMillis(3);
 
@@ -57,7 +58,7 @@ final class Lags {
   private void drift(SimNode node) {
     if (!drifting.contains(node)) {
       drifting.add(node);
-      node.driftClock(cluster.random().nextBoolean() ? MOST_DRIFT : -MOST_DRIFT);
+      node.driftClock(cluster.any(DRIFTS));
     }
   }
 
@@ -69,14 +70,11 @@ final class Lags {
     Address peer = cluster.any(peers);
     Duration lag = cluster.upTo(Duration.ofMillis(cluster.any(List.of(20, 100, 400))));
     Duration length = cluster.upTo(Duration.ofMillis(cluster.any(List.of(300, 1_200, 4_000))));
-    SimThreads threads = server.node.threads();
     trace.accept(
         "%s %s (%s, %d ms) for %d ms"
             .formatted(kind, server, peer.host(), lag.toMillis(), length.toMillis()));
     switch (kind) {
-      case INDEX_LAGS -> vary(length, threads::lag, lag, Duration.ZERO);
-      case INDEX_STALLS -> vary(length, threads::stall, true, false);
-      case INDEX_CRAWLS -> vary(length, threads::indexingTakes, lag.dividedBy(8), Duration.ZERO);
+      case INDEX_LAGS, INDEX_STALLS, INDEX_CRAWLS -> slowIndex(kind, server, lag, length);
       case SYNCS_SLOW -> vary(length, server.disk::syncTime, lag, USUAL_SYNC);
       case SERVER_PAUSED -> pause(server.node, lag);
       case LINK_SLOW -> slow(server.address, peer, lag, 0, length);
@@ -95,6 +93,24 @@ final class Lags {
         }
       }
       case ROUTER_CUT -> cut(cluster.any(cluster.routers).address, server.address, length);
+    }
+  }
+
+  /** A stand-in that crawls also forgets what edits replaced, as a real one may at any time. */
+  private void slowIndex(Kind kind, ServerProcess server, Duration lag, Duration length) {
+    if (cluster.whole != null) {
+      SimThreads threads = server.node.threads();
+      switch (kind) {
+        case INDEX_LAGS -> vary(length, threads::lag, lag, Duration.ZERO);
+        case INDEX_STALLS -> vary(length, threads::stall, true, false);
+        default -> vary(length, threads::indexingTakes, lag.dividedBy(8), Duration.ZERO);
+      }
+    } else if (server.run() != null) {
+      SimIndex index = server.run().index();
+      index.hesitate(kind == Kind.INDEX_STALLS ? length : lag);
+      if (kind == Kind.INDEX_CRAWLS) {
+        index.forgetReplaced();
+      }
     }
   }
 

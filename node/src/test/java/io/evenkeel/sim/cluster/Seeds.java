@@ -11,8 +11,9 @@ import java.util.stream.LongStream;
  * it replays with its faults and the nodes' logs on the simulated clock. With {@code
  * -Dsim.whole=api}, {@code chases}, {@code holdups}, {@code recoveries}, {@code restarts} or {@code
  * scrolls}, the nodes are whole. With {@code -Dsim.late=true} instead, a further client sends late
- * writes. With {@code -Dsim.chased=true}, searches also chase the writes. With {@code
- * -Dsim.oldest=true}, nodes stay at the oldest feature level.
+ * writes. With {@code -Dsim.chased=true}, searches also chase the writes, and with {@code
+ * -Dsim.lagging=true} they do so in a {@link GuardChaseRun}. With {@code -Dsim.oldest=true}, nodes
+ * stay at the oldest feature level.
  */
 public final class Seeds {
   private static final Map<String, Kind> WHOLE =
@@ -83,6 +84,7 @@ public final class Seeds {
     boolean whole = name != null;
     Kind plain = Boolean.getBoolean("sim.late") ? Run::withLateWrites : Run::new;
     plain = Boolean.getBoolean("sim.chased") ? Run::withChasingSearches : plain;
+    plain = Boolean.getBoolean("sim.lagging") ? GuardChaseRun::new : plain;
     Kind kind = whole ? WHOLE.get(name) : plain;
     if (kind == null) {
       throw new IllegalArgumentException("sim.whole must be one of " + WHOLE.keySet());
