@@ -38,7 +38,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
    */
   public record View(List<Listing> listings, Cut shown) {}
 
-  /** The version that an edit or a delete at that position replaced. */
+  /** The version, or the tombstone, that a write at that position replaced. */
   private record Replaced(long position, Listing listing) {}
 
   private static final class Held {
@@ -262,7 +262,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
       held.applied = position;
       held.waiting.addAll(changes);
       changes.stream()
-          .filter(Change::outdatesAListing)
+          .filter(change -> change.before() != null && change.after() != null && !change.isMove())
           .forEach(change -> held.replaced.add(new Replaced(position, change.before())));
       stepSoon();
     }

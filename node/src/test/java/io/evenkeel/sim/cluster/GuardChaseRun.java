@@ -58,7 +58,7 @@ final class GuardChaseRun extends LaggingRun {
   /** Asks one member after another, ever less often, until some reply has shown the write. */
   private void probe(IdHistory id, int write, long sentNanos) {
     if (id.floor() < write && id.next() == write + 1 && id.busy()) {
-      ClusterMap asOf = searches.anyRecentMap();
+      ClusterMap asOf = anyRecentMap();
       ServerInfo member = cluster.any(members(id, asOf));
       if (random.nextDouble() < getChance) {
         get(id, member);
@@ -71,14 +71,14 @@ final class GuardChaseRun extends LaggingRun {
   }
 
   private void chase(IdHistory id) {
-    ClusterMap asOf = searches.anyRecentMap();
+    ClusterMap asOf = anyRecentMap();
     for (ServerInfo member : members(id, asOf)) {
       searches.searchAt(ledger, id, member, asOf);
       if (getChance > 0 || random.nextInt(4) == 0) {
         get(id, member);
       }
       Duration later = cluster.upTo(Duration.ofMillis(pick(1, 20, 300)));
-      world.after(later, () -> searches.searchAt(ledger, id, member, searches.anyRecentMap()));
+      world.after(later, () -> searches.searchAt(ledger, id, member, anyRecentMap()));
     }
   }
 
@@ -91,6 +91,11 @@ final class GuardChaseRun extends LaggingRun {
           id.found(listing, floor, look);
           tally.count(MemberGets.ANSWERED);
         });
+  }
+
+  private ClusterMap anyRecentMap() {
+    ClusterMap map = searches.anyRecentMap();
+    return ledger.isCurrentIn(map) ? map : cluster.map();
   }
 
   private static List<ServerInfo> members(IdHistory id, ClusterMap asOf) {
