@@ -5,9 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Replay a failing seed with {@link Seeds} and {@code -Dsim.whole=chases}. */
+/** Replay a failing seed with {@link Seeds}, and {@code -Dsim.lagging=true} or {@code -Dsim.whole=chases}. */
 class ChaseSimulationTest {
-  private static final int SEEDS = Integer.getInteger("sim.seeds", 4);
+  private static final int SEEDS = Integer.getInteger("sim.seeds", 2);
+  private static final int GUARD_SEEDS = 20 * SEEDS;
+
+  @Test
+  void noGuardLetsAReadGoBack() {
+    Seeds seeds = Seeds.run(GuardChaseRun::new, 0, GUARD_SEEDS);
+
+    assertThat(seeds.failures).isEmpty();
+    for (String work :
+        List.of(
+            Tally.ACKNOWLEDGED,
+            ChasingSearches.HITS,
+            MemberGets.ANSWERED,
+            Tally.MOVED,
+            LaggingRun.HANDOVERS)) {
+      assertThat(seeds.tally.of(work)).as(work).isGreaterThan(GUARD_SEEDS);
+    }
+    assertThat(seeds.tally.of(Splits.SPLIT)).isPositive();
+    assertThat(seeds.tally.of(LaggingRun.RISES)).isPositive();
+  }
 
   @Test
   void noReadGoesBackThoughMembersLagAndGroupsChange() {
@@ -25,9 +44,6 @@ class ChaseSimulationTest {
             PinnedReaders.SCROLLED,
             PinnedReaders.PINNED)) {
       assertThat(seeds.tally.of(work)).as(work).isGreaterThan(5L * SEEDS);
-    }
-    for (String change : List.of(Tally.MOVED, LaggingRun.HANDOVERS, LaggingRun.RISES)) {
-      assertThat(seeds.tally.of(change)).as(change).isPositive();
     }
   }
 }

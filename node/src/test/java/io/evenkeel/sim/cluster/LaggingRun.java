@@ -2,6 +2,7 @@ package io.evenkeel.sim.cluster;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
+import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +73,10 @@ abstract class LaggingRun extends SeededRun {
     loading = false;
     cluster.await(faults::allUndone, RECOVERY_LIMIT, () -> "no answer: " + cluster.unrest());
     replaceMachines();
+    cluster.await(
+        () -> !risesToNewestLevel() || cluster.map().featureLevel() == FeatureLevel.NEWEST,
+        RECOVERY_LIMIT,
+        () -> "the feature level never rises");
     cluster.awaitRest(RECOVERY_LIMIT);
   }
 
