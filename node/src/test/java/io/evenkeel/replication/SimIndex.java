@@ -36,7 +36,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
    *
    * @param shown up to where it shows each copy's edits
    */
-  public record View(List<Listing> listings, Cut shown) {}
+  public record View(List<Listing> listings, Cut shown, boolean hidesAnEdit) {}
 
   /** The version, or the tombstone, that a write at that position replaced. */
   private record Replaced(long position, Listing listing) {}
@@ -59,14 +59,11 @@ public final class SimIndex implements ChangeListener, IndexProgress {
       replaced.removeIf(each -> each.position <= forgotten);
     }
 
-    Collection<Listing> at(long position) {
-      var then = new LinkedHashMap<>(listings);
-      for (Replaced each : replaced.reversed()) {
-        if (each.position > position && each.position <= searchable) {
-          then.put(each.listing.fullId(), each.listing);
-        }
-      }
-      return then.values();
+    List<Listing> replacedAfter(long position) {
+      return replaced.stream()
+          .filter(each -> each.position > position && each.position <= searchable)
+          .map(Replaced::listing)
+          .toList();
     }
   }
 
@@ -127,15 +124,20 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   public View open(int group, long indexId, Ranges ranges, Cut cut) {
     var found = new ArrayList<Listing>();
     var shown = new TreeMap<Integer, Long>();
+    boolean hides = false;
     for (int copy : copiesOf(group, ranges)) {
       Held held = groups.get(copy);
       shown.put(copy, Math.min(Math.max(cut.of(copy), held.forgotten), held.searchable));
-      found.addAll(held.at(shown.get(copy)));
+      List<Listing> replaced = held.replacedAfter(shown.get(copy));
+      var then = new LinkedHashMap<>(held.listings);
+      replaced.reversed().forEach(listing -> then.put(listing.fullId(), listing));
+      found.addAll(then.values());
+      hides |= !replaced.isEmpty();
     }
     found.removeIf(
         each ->
             each.deleted() || each.indexId() != indexId || ranges.groupOf(each.hash()) != group);
-    return new View(found, copy -> shown.getOrDefault(copy, Long.MAX_VALUE));
+    return new View(found, copy -> shown.getOrDefault(copy, Long.MAX_VALUE), hides);
   }
 
   private List<Integer> copiesOf(int group, Ranges ranges) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Replay a failing seed with {@link Seeds}, and {@code -Dsim.lagging=true} or {@code -Dsim.whole=chases}. */
+/**
+ * Replay a failing seed with {@link Seeds}, and {@code -Dsim.lagging=true} or {@code
+ * -Dsim.whole=chases}.
+ */
 class ChaseSimulationTest {
   private static final int SEEDS = Integer.getInteger("sim.seeds", 2);
   private static final int GUARD_SEEDS = 20 * SEEDS;
@@ -19,6 +22,11 @@ class ChaseSimulationTest {
         List.of(
             Tally.ACKNOWLEDGED,
             ChasingSearches.HITS,
+            ChasingSearches.HIDDEN,
+            ChasingSearches.EARLY,
+            Tally.ANNOUNCED,
+            Tally.POLLED,
+            Tally.INSISTED,
             MemberGets.ANSWERED,
             Tally.MOVED,
             LaggingRun.HANDOVERS)) {

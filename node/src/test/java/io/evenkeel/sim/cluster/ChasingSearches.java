@@ -1,6 +1,5 @@
 package io.evenkeel.sim.cluster;
 
-
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
@@ -21,6 +20,8 @@ import java.util.function.Function;
  */
 final class ChasingSearches {
   static final String HITS = "hits checked as reads";
+  static final String HIDDEN = "searches that left an edit out";
+  static final String EARLY = "answers kept until they were due";
 
   private static final int SEARCHES = 8;
   private static final Duration LONGEST_STALL = Duration.ofMillis(200);
@@ -120,6 +121,7 @@ final class ChasingSearches {
         return;
       }
       SimIndex.View view = run.index().open(group.id(), ledger.indexId, asOf.ranges(), pass);
+      tally.add(HIDDEN, view.hidesAnEdit() ? 1 : 0);
       Runnable clear =
           () -> {
             if (isAllowed()) {
@@ -135,6 +137,7 @@ final class ChasingSearches {
     /** As an asker does. No simulated clock is 1% slower than the true one. */
     private void keep(List<Listing> hits) {
       long nanos = pass.earlyNanos();
+      tally.add(EARLY, nanos > 0 ? 1 : 0);
       after(Duration.ofNanos(nanos + nanos / 100), () -> show(hits));
     }
 

@@ -28,7 +28,13 @@ class FaultSimulationTest {
     Seeds seeds = Seeds.run(Run::withChasingSearches, SEEDS, SEEDS);
 
     assertSoundAndBusy(seeds);
-    for (String work : List.of(ChasingSearches.HITS, Tally.GAVE_WAY, Tally.GAVE_WAY_AHEAD)) {
+    for (String work :
+        List.of(
+            ChasingSearches.HITS,
+            ChasingSearches.HIDDEN,
+            Tally.ANNOUNCED,
+            Tally.POLLED,
+            Tally.INSISTED)) {
       assertThat(seeds.tally.of(work)).as(work).isGreaterThan(SEEDS);
     }
   }
@@ -36,8 +42,12 @@ class FaultSimulationTest {
   @Test
   void soItDoesAtTheOldestFeatureLevel() {
     Seeds.Kind chased = Run::withChasingSearches;
+    Seeds seeds = Seeds.run(chased.atOldestLevel(), SEEDS, SEEDS);
 
-    assertSoundAndBusy(Seeds.run(chased.atOldestLevel(), SEEDS, SEEDS));
+    assertSoundAndBusy(seeds);
+    for (String work : List.of(ChasingSearches.HITS, Tally.GAVE_WAY, Tally.GAVE_WAY_AHEAD)) {
+      assertThat(seeds.tally.of(work)).as(work).isGreaterThan(SEEDS);
+    }
   }
 
   private static void assertSoundAndBusy(Seeds seeds) {

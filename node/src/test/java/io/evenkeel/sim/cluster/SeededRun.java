@@ -2,8 +2,11 @@ package io.evenkeel.sim.cluster;
 
 import io.evenkeel.coordinator.Tuning;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.replication.PeerMessage.AskCommit;
 import io.evenkeel.replication.PeerMessage.GaveWay;
 import io.evenkeel.runtime.FeatureLevel;
+import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Wrapper;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
@@ -52,7 +55,11 @@ abstract class SeededRun {
     WholeNodes nodes = whole.apply(world);
     cluster = new SimCluster(world, alter.apply(randomShape(nodes != null)), TUNING, nodes);
     operator = new Operator(cluster);
-    countGivingWay();
+    world.filter(
+        (_, _, message) -> {
+          count(message);
+          return false;
+        });
   }
 
   /** Starts the load, brings on the faults, and checks the outcome. */
@@ -72,14 +79,15 @@ abstract class SeededRun {
     return level == FeatureLevel.NEWEST;
   }
 
-  private void countGivingWay() {
-    world.filter(
-        (_, _, message) -> {
-          if (message instanceof Wrapper reply && reply.content() instanceof GaveWay way) {
-            tally.count(way.aheadNanos() > 0 ? Tally.GAVE_WAY_AHEAD : Tally.GAVE_WAY);
-          }
-          return false;
-        });
+  private void count(Message message) {
+    switch (message instanceof Wrapper wrapper ? wrapper.content() : message) {
+      case GaveWay way -> tally.count(way.aheadNanos() > 0 ? Tally.GAVE_WAY_AHEAD : Tally.GAVE_WAY);
+      case AskCommit ask -> tally.count(ask.owed() > 0 ? Tally.INSISTED : Tally.POLLED);
+      case Append append
+          when append.announcement() != null && !append.announcement().steps().isEmpty() ->
+          tally.count(Tally.ANNOUNCED);
+      case null, default -> {}
+    }
   }
 
   private void checkLevels() {

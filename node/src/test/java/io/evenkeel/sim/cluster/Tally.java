@@ -12,6 +12,9 @@ final class Tally {
   static final String MOVED = "listings moved";
   static final String GAVE_WAY = "owners gave way";
   static final String GAVE_WAY_AHEAD = "owners gave way ahead";
+  static final String ANNOUNCED = "announcements of edits that were not yet due";
+  static final String POLLED = "members polled";
+  static final String INSISTED = "members told to owe an edit";
 
   private final Map<String, Long> counts = new TreeMap<>();
 
