@@ -18,23 +18,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches never go back on an unacknowledged edit, whichever members answer them. */
 class CoversTest {
-  private Rig rig = Rig.untimed();
-  private final int leader = rig.leader();
-  private final int first = rig.follower(0);
-  private final int second = rig.follower(1);
+  Rig rig = newRig();
+  final int leader = rig.leader();
+  final int first = rig.follower(0);
+  final int second = rig.follower(1);
   private final AtomicInteger polls = new AtomicInteger();
 
-  private String search(int server, String id) {
+  Rig newRig() {
+    return Rig.untimed();
+  }
+
+  String search(int server, String id) {
     return rig.await(rig.search(server, id));
   }
 
-  private void edit(String id) {
+  void edit(String id) {
     rig.send(rig.op(id, "two"));
     rig.run(0.03);
-  }
-
-  private static boolean carries(Object message, Class<?> request) {
-    return message.toString().contains(request.getSimpleName() + "[");
   }
 
   /** They go on logging entries. */
@@ -42,7 +42,7 @@ class CoversTest {
     var deaf = Stream.of(servers).map(rig::address).toList();
     rig.world.filter(
         (_, to, message) -> {
-          polls.addAndGet(carries(message, AskCommit.class) ? 1 : 0);
+          polls.addAndGet(Rig.carries(message, AskCommit.class) ? 1 : 0);
           return message instanceof Append append
               && append.entries().isEmpty()
               && deaf.contains(to);
@@ -208,7 +208,7 @@ class CoversTest {
     rig.server(first).index().stall(false);
     edit(id);
     rig.world.filter(
-        (_, to, message) -> to.equals(rig.address(first)) && carries(message, Owe.class));
+        (_, to, message) -> to.equals(rig.address(first)) && Rig.carries(message, Owe.class));
     assertThat(rig.get(id)).isEqualTo("two");
     for (int server : List.of(second, leader)) {
       rig.kill(server);
@@ -251,7 +251,7 @@ class CoversTest {
   @ValueSource(booleans = {true, false})
   void aLastMemberThatCanKnowAnswersForEveryShareWhateverWasUnderWay(boolean led) {
     for (int micros = 0; micros < 8000; micros += 250) {
-      rig = Rig.untimed();
+      rig = newRig();
       List<String> ids = Stream.of(0, 1, 2).map(owner -> rig.putAt(owner, "one")).toList();
       if (!led) {
         rig.server(second).node().pause();
@@ -274,7 +274,7 @@ class CoversTest {
   @ValueSource(ints = {0, 1})
   void aLastFollowerAnswersForEveryOtherShareWhateverWasUnderWay(int follower) {
     for (int micros = 0; micros < 8000; micros += 250) {
-      rig = Rig.untimed();
+      rig = newRig();
       int left = rig.follower(follower);
       int other = rig.follower(1 - follower);
       List<String> ids = Stream.of(0, 1, 2).map(owner -> rig.putAt(owner, "one")).toList();

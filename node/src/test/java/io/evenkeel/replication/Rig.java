@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Simulated servers and two routers around the real map rules, for one scenario at a time. */
@@ -171,6 +172,37 @@ final class Rig {
   /** Loses the messages of one kind that are on their way to a server. */
   void drop(Class<?> kind, int to) {
     world.filter((_, address, message) -> kind.isInstance(message) && address.equals(address(to)));
+  }
+
+  static boolean carries(Object message, Class<?> request) {
+    return message.toString().contains(request.getSimpleName() + "[");
+  }
+
+  /** Loses the leader's messages to those servers once they name a step for a later edit. */
+  void loseStepsTo(Integer... servers) {
+    List<Address> deaf = Stream.of(servers).map(this::address).toList();
+    long logged = entries();
+    world.filter(
+        (_, to, message) ->
+            message instanceof PeerMessage.Append append
+                && deaf.contains(to)
+                && append.announcement() instanceof TimedEdits.Announcement word
+                && (word.due() > logged || !word.steps().isEmpty()));
+  }
+
+  /** Leaves both followers' searches in doubt for so long that they ask for the longest notice. */
+  void lengthenNotice() {
+    put("notice", "one");
+    run(0.1);
+    List<Integer> followers = List.of(follower(0), follower(1));
+    followers.forEach(each -> server(each).index().stall(false));
+    var edit = send(op("notice", "two"));
+    run(0.14);
+    followers.forEach(each -> await(search(each, "notice")));
+    run(0.1);
+    followers.forEach(each -> server(each).index().resume());
+    written(await(edit));
+    run(0.05);
   }
 
   ClusterMap map() {

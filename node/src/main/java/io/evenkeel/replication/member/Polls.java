@@ -33,9 +33,13 @@ final class Polls {
     this.witnesses = witnesses;
   }
 
+  boolean areFailing(long epoch) {
+    return failedEpoch == epoch;
+  }
+
   /** Completes with whether a poll that began at that time or later has settled. */
   CompletableFuture<Boolean> heardSince(long epoch, long nanos) {
-    boolean failing = failedEpoch == epoch;
+    boolean failing = areFailing(epoch);
     CompletableFuture<Boolean> settled = pollSince(epoch, failing ? host.now() - FRESH : nanos);
     return failing ? ShareGuard.NO : settled;
   }

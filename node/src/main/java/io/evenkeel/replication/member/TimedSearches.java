@@ -35,8 +35,12 @@ public final class TimedSearches {
 
   /** Completes with whether the index and the cut have all that was shown before that time. */
   public CompletableFuture<Boolean> confirm(Standing standing, SearchedShare share, long nanos) {
-    if (doubted(standing, share, nanos) == 0) {
+    long edit = doubted(standing, share, nanos);
+    if (edit == 0) {
       return indexed(standing, share, nanos);
+    } else if (edit > log.committed() && polls.areFailing(standing.epoch())) {
+      var _ = polls.heardSince(standing.epoch(), nanos); // It goes on trying.
+      return ShareGuard.NO;
     }
     var doubt = new Doubt(standing, share, nanos);
     host.loop.execute(doubt::begin);

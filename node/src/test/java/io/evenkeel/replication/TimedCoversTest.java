@@ -1,0 +1,97 @@
+package io.evenkeel.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.replication.PeerMessage.Append;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The same where edits are timed, and an owner is no different from a cover. */
+class TimedCoversTest extends CoversTest {
+  @Override
+  Rig newRig() {
+    return new Rig();
+  }
+
+  /** It needs a promise for that, and shows the edit once a second index has it. */
+  @Test
+  @Override
+  void anOwnerWaitsNeitherForItsIndexNorForTheOthers() {
+    String id = rig.putAt(first, "one");
+    rig.lengthenNotice();
+    List.of(0, 1, 2).forEach(each -> rig.server(each).index().stall(false));
+    edit(id);
+    assertThat(rig.search(first, id)).isCompletedWithValue("one");
+
+    List.of(first, leader).forEach(each -> rig.server(each).index().resume());
+    rig.run(0.02);
+    assertThat(rig.search(first, id)).isCompletedWithValue("one");
+    rig.run(0.3);
+    assertThat(rig.search(first, id)).isCompletedWithValue("two");
+  }
+
+  @Test
+  @Override
+  void aCoverWaitsForItsIndexOnlyInTheShareThatWasEdited() {
+    String id = rig.putAt(first, "one");
+    String other = rig.putAt(leader, "other");
+    rig.server(second).index().stall(false);
+    edit(id);
+    assertThat(search(first, id)).isEqualTo("two");
+
+    var covered = rig.search(second, id);
+    assertThat(rig.search(second, other)).isCompletedWithValue("other");
+    assertThat(covered).isNotDone();
+    rig.server(second).index().resume();
+    assertThat(rig.await(covered)).isEqualTo("two");
+  }
+
+  @Test
+  @Override
+  void aCoverThatHasNotHeardThatAnEditIsClearedAsksAtOnce() {
+    String id = rig.putAt(first, "one");
+    rig.loseStepsTo(second);
+    edit(id);
+
+    assertThat(rig.time(() -> assertThat(search(second, id)).isEqualTo("two")))
+        .isPositive()
+        .isLessThan(Duration.ofMillis(5));
+  }
+
+  /** Neither has shown the edit, which needs both indexes. */
+  @Test
+  @Override
+  void oneOfAPairCoversForTheOtherWithoutOutwaitingItsLease() {
+    String id = rig.putAt(first, "one");
+    rig.kill(second);
+    rig.run(15);
+    rig.server(first).index().stall(false);
+    edit(id);
+    rig.cutBothWays(first, leader);
+    rig.cutFromCoordinators(first);
+    assertThat(rig.search(leader, id)).isCompletedWithValue("one");
+
+    rig.run(0.5);
+    assertThat(rig.time(() -> assertThat(search(leader, id)).isEqualTo("two")))
+        .isLessThan(Duration.ofNanos(Timing.PAIR_LEASE / 2));
+    assertThat(search(first, id)).isEqualTo("refused");
+  }
+
+  @Test
+  @Override
+  void aCoverThatHearsNobodyRefusesSoonAndAnswersOnceTheirLeasesAreOver() {
+    String id = rig.putAt(first, "one");
+    rig.server(first).index().stall(false);
+    rig.loseStepsTo(first, second);
+    edit(id);
+    rig.server(first).node().pause();
+    rig.server(second).node().pause();
+
+    assertThat(rig.time(() -> assertThat(search(leader, id)).isEqualTo("refused")))
+        .isLessThan(Duration.ofMillis(1500));
+    assertThat(rig.time(() -> search(leader, id))).isLessThan(Duration.ofMillis(5));
+    rig.run(15);
+    assertThat(search(leader, id)).isEqualTo("two");
+  }
+}
