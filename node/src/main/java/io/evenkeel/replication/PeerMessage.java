@@ -71,16 +71,12 @@ public sealed interface PeerMessage extends Message {
    * Asks one run of a server how much of a group's log it knows to be committed. Only a copy of the
    * same depth knows of the same listings.
    *
-   * @param owed a committed position whose timed edits it is to show from now on, or 0
+   * @param owed the committed edits that it is to show from now on, if any
    */
-  record AskCommit(int group, int depth, long toBoot, @Since(TimedEdits.LEVEL) Long owed)
+  record AskCommit(int group, int depth, long toBoot, @Since(TimedEdits.LEVEL) @Nullable Owed owed)
       implements PeerMessage, NodeRequest<KnownCommit> {
-    public AskCommit {
-      owed = Objects.requireNonNullElse(owed, 0L);
-    }
-
     public AskCommit(int group, int depth, long toBoot) {
-      this(group, depth, toBoot, 0L);
+      this(group, depth, toBoot, null);
     }
   }
 

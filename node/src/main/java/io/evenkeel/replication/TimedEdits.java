@@ -51,7 +51,7 @@ public final class TimedEdits {
       long known, long owed, long nanos, @Nullable Long yourNanos, long noticeNanos) {}
 
   /**
-   * What a member that is polled must show by now.
+   * The position up to which a member must show the edits by now.
    *
    * @param dueInNanos how long it is at most until that is due, if it knows
    */

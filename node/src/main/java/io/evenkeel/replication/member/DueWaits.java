@@ -131,7 +131,7 @@ public final class DueWaits {
       return;
     }
     insisting = true;
-    CompletableFuture<Boolean> told = member.witnesses().tell(position);
+    CompletableFuture<Boolean> told = member.witnesses().tell(timetable.owedUpTo(position));
     // The peer knows that the set is a pair, so it takes nobody else's word.
     boolean paired =
         member.peers().size() == 1

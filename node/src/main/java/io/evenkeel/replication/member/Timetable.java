@@ -153,13 +153,15 @@ public final class Timetable {
 
   /** What to tell a member that polls. */
   @Nullable Owed testify() {
-    long now = host.now();
-    long position = mayBeDue(now);
-    return timedAfter == NEVER ? null : new Owed(position, schedule.dueIn(position, now));
+    return timedAfter == NEVER ? null : owedUpTo(mayBeDue(host.now()));
+  }
+
+  Owed owedUpTo(long position) {
+    return new Owed(position, schedule.dueIn(position, host.now()));
   }
 
   /** Takes what another member knows to be owed. */
-  void learn(Owed owed) {
+  public void learn(Owed owed) {
     Schedule next = schedule.owing(owed.position());
     if (owed.dueInNanos() != null) {
       long now = host.now();

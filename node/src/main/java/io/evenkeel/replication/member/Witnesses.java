@@ -4,7 +4,9 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.AskCommit;
 import io.evenkeel.replication.PeerMessage.KnownCommit;
+import io.evenkeel.replication.TimedEdits.Owed;
 import io.evenkeel.store.GroupLog;
+import org.jspecify.annotations.Nullable;
 import io.evenkeel.store.LogPoint;
 import java.time.Duration;
 import java.util.HashSet;
@@ -105,17 +107,17 @@ public final class Witnesses {
 
   /** Completes with whether this log's commit now covers all that was shown before the call. */
   public CompletableFuture<Boolean> poll() {
-    return tell(0);
+    return tell(null);
   }
 
-  /** The same, and all other members but one then owe the timed edits up to that position. */
-  CompletableFuture<Boolean> tell(long owed) {
+  /** The same, and all other members but one then owe those edits. */
+  CompletableFuture<Boolean> tell(@Nullable Owed owed) {
     return new Poll(POLL_TIMEOUT, owed).start().done;
   }
 
   /** The same, and this member then owes every edit that was shown without it before the call. */
   CompletableFuture<Boolean> pollPromises(Duration timeout) {
-    var poll = new Poll(timeout, 0).start();
+    var poll = new Poll(timeout, null).start();
     return poll.done.thenApply(
         settled -> {
           member.releases().owe(poll.promised);
@@ -134,11 +136,11 @@ public final class Witnesses {
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
     private final Set<Replica> heard = new HashSet<>();
     private final Duration timeout;
-    private final long owed;
+    private final @Nullable Owed owed;
     private int open;
     private long promised;
 
-    Poll(Duration timeout, long owed) {
+    Poll(Duration timeout, @Nullable Owed owed) {
       this.timeout = timeout;
       this.owed = owed;
     }

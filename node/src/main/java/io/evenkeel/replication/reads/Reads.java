@@ -142,7 +142,10 @@ public final class Reads implements ShareGuard {
     if (member == null || member.depth() != ask.depth()) {
       return completedFuture(KnownCommit.UNKNOWN);
     }
-    member.owe(ask.owed());
+    if (ask.owed() != null) {
+      member.timetable().learn(ask.owed());
+      member.advanced();
+    }
     return completedFuture(member.witnesses().testify());
   }
 
