@@ -2,7 +2,6 @@ package io.evenkeel.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.replication.PeerMessage.Append;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

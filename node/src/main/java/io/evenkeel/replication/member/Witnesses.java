@@ -6,7 +6,6 @@ import io.evenkeel.replication.PeerMessage.AskCommit;
 import io.evenkeel.replication.PeerMessage.KnownCommit;
 import io.evenkeel.replication.TimedEdits.Owed;
 import io.evenkeel.store.GroupLog;
-import org.jspecify.annotations.Nullable;
 import io.evenkeel.store.LogPoint;
 import java.time.Duration;
 import java.util.HashSet;
@@ -14,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out what clients may have been shown, without needing the leader.
