@@ -186,8 +186,9 @@ final class Rig {
         (_, to, message) ->
             message instanceof PeerMessage.Append append
                 && deaf.contains(to)
-                && append.announcement() instanceof TimedEdits.Announcement word
-                && (word.due() > logged || !word.steps().isEmpty()));
+                && append.announcement() != null
+                && (append.announcement().due() > logged
+                    || !append.announcement().steps().isEmpty()));
   }
 
   /** Leaves both followers' searches in doubt for so long that they ask for the longest notice. */

@@ -82,7 +82,7 @@ abstract class SeededRun {
   private void count(Message message) {
     switch (message instanceof Wrapper wrapper ? wrapper.content() : message) {
       case GaveWay way -> tally.count(way.aheadNanos() > 0 ? Tally.GAVE_WAY_AHEAD : Tally.GAVE_WAY);
-      case AskCommit ask -> tally.count(ask.owed() > 0 ? Tally.INSISTED : Tally.POLLED);
+      case AskCommit ask -> tally.count(ask.owed() != null ? Tally.INSISTED : Tally.POLLED);
       case Append append
           when append.announcement() != null && !append.announcement().steps().isEmpty() ->
           tally.count(Tally.ANNOUNCED);
