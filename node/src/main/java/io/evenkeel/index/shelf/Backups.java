@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * then nothing reads them. Confined to the shelf's thread.
  */
 final class Backups {
-  private static final int LISTINGS_EACH = 1024;
-
   private final List<Path> written = new ArrayList<>();
   private @Nullable FoldJob running;
 
@@ -24,9 +22,9 @@ final class Backups {
 
   private int startedSlots;
 
-  /** Starts the next one, if enough listings have come. */
-  void startIfDue(LiveSegment delta, BaseFolder folder, Runnable whenDone) {
-    if (running == null && delta.segment().size() - startedSlots >= LISTINGS_EACH) {
+  /** Starts the next one, if that many listings have come. */
+  void startIfDue(LiveSegment delta, int listings, BaseFolder folder, Runnable whenDone) {
+    if (running == null && delta.segment().size() - startedSlots >= listings) {
       List<LiveSegment> rest = List.of(delta.from(writtenSlots));
       if (rest.getFirst().liveCount() > 0
           && folder.hasRoomToFold(rest)

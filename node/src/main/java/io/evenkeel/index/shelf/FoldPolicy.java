@@ -50,6 +50,8 @@ public record FoldPolicy(int deltaListings, double calmRatio, Layout layout) {
   /** Up to this many slots filled or killed a second are calm. */
   private static final double CALM_RATE = 100;
 
+  private static final int CALM_BACKUP_LISTINGS = 1024;
+
   /** A delta has room for so many listings of the usual length, and then some. */
   private static final int MOST_ABSORBED = 9_000;
 
@@ -72,13 +74,24 @@ public record FoldPolicy(int deltaListings, double calmRatio, Layout layout) {
   }
 
   double ratio(double changesPerSecond) {
-    double calmness = CALM_RATE / Math.max(CALM_RATE, changesPerSecond);
-    return Math.max(LEAST_RATIO, calmRatio * calmness * calmness);
+    return Math.max(LEAST_RATIO, calmRatio * calmness(changesPerSecond));
+  }
+
+  /** How many listings a backup waits for. Much of a small one's cost is its dictionary. */
+  static int listingsToBackUp(double changesPerSecond) {
+    return (int) (CALM_BACKUP_LISTINGS / calmness(changesPerSecond));
+  }
+
+  /** 1 while writes are calm, and a quarter at twice that rate. */
+  private static double calmness(double changesPerSecond) {
+    double part = CALM_RATE / Math.max(CALM_RATE, changesPerSecond);
+    return part * part;
   }
 
   /**
-   * Whether a delta is to be folded: it stays open until the rule joins it with some base. While
-   * writes are calm, a base that a full delta left is not written again until the largest is.
+   * Whether a delta is to be folded: it stays open until the rule joins it with some base. A base
+   * that a full delta left waits for the next full one, or for the largest. Listings cost a search
+   * as much in that base as in the delta.
    */
   boolean isDue(LiveSegment delta, List<LiveSegment> bases, double changesPerSecond) {
     if (delta.segment().size() < deltaListings || bases.isEmpty()) {
@@ -87,8 +100,7 @@ public record FoldPolicy(int deltaListings, double calmRatio, Layout layout) {
     List<LiveSegment> deltas = List.of(delta);
     List<LiveSegment> chosen = choose(deltas, bases, ratio(changesPerSecond), Segment.MAX_SLOTS);
     return chosen.size() > 1
-        && (changesPerSecond > CALM_RATE
-            || chosen.getLast().liveCount() <= MOST_ABSORBED
+        && (chosen.getLast().liveCount() <= MOST_ABSORBED
             || chosen.size() == fitting(deltas, bases, Segment.MAX_SLOTS).size());
   }
 

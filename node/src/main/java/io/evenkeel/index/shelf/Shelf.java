@@ -273,7 +273,8 @@ public final class Shelf implements AutoCloseable {
       if (nowNanos - openSinceNanos >= LEAST_DELTA_NANOS && sealedDeltas().isEmpty() && isDue()) {
         seal(false, nowNanos);
       } else if (!deferring || pager.isCold()) {
-        open.backups.startIfDue(open().live(), folder, wake);
+        open.backups.startIfDue(
+            open().live(), FoldPolicy.listingsToBackUp(rate.pace()), folder, wake);
       }
     }
     return startFolds() || !done.isEmpty();

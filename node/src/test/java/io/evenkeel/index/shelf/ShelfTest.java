@@ -37,6 +37,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ShelfTest {
   private static final Duration CALM = Duration.ofMillis(50);
+
+  /** Twice the fastest calm rate. */
+  private static final Duration BRISK = Duration.ofMillis(5);
+
   private static final Duration POURING = Duration.ofNanos(100_000);
   private static final byte[] SOURCE = "{\"title\": \"night nurse\"}".getBytes(UTF_8);
   private static final Schema SCHEMA =
@@ -88,6 +92,29 @@ class ShelfTest {
     add(645, CALM);
 
     assertThat(shelf.segments()).map(LiveSegment::liveCount).containsExactly(78_086, 0);
+  }
+
+  @Test
+  void thatBaseIsLeftAloneWhenWritesAreNotCalmToo() throws IOException {
+    add(52_057 + Delta.MAX_SLOTS, CALM);
+    add(14_000, Duration.ofMillis(8)); // The ratio is 1.28, so 12,800 would join it.
+
+    assertThat(shelf.segments())
+        .map(LiveSegment::liveCount)
+        .containsExactly(52_057, Delta.MAX_SLOTS, 14_000);
+  }
+
+  @Test
+  void briskWritesAreBackedUpInLargerPiecesAndTheRestOnceTheyEnd() throws IOException {
+    add(6750, CALM);
+    shelf.setSearched(true);
+    add(3000, BRISK);
+    assertThat(folder.toFile().list()).hasSize(1);
+
+    add(100, CALM);
+    restart();
+
+    assertThat(numbers(shelf.segments())).hasSizeGreaterThanOrEqualTo(6750 + 3000);
   }
 
   @Test
