@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import io.evenkeel.runtime.Burst;
 import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.sim.scale.Cost;
@@ -126,7 +127,9 @@ public final class PreloadedDisk implements Disk {
     scheduler.charge(Cost.DISK_SYNC, 1);
     List<Runnable> durable = toSync;
     toSync = new ArrayList<>();
-    durable.forEach(Runnable::run);
+    try (var _ = Burst.begin()) {
+      durable.forEach(Runnable::run);
+    }
   }
 
   /** Returns the bytes written. */

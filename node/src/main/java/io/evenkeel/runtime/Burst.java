@@ -42,14 +42,18 @@ public final class Burst implements AutoCloseable {
     burst.held.add(wakeUp);
   }
 
-  /** Ends one task of the burst. */
+  /** Ends one task of the burst. Wake-ups that those which are due set off come after them all. */
   @Override
   public void close() {
-    depth--;
-    if (!held.isEmpty() && (depth == 0 || System.nanoTime() - heldSinceNanos > LONGEST_NANOS)) {
-      List<Runnable> due = List.copyOf(held);
-      held.clear();
-      due.forEach(Runnable::run);
+    try {
+      while (!held.isEmpty()
+          && (depth == 1 || System.nanoTime() - heldSinceNanos > LONGEST_NANOS)) {
+        List<Runnable> due = List.copyOf(held);
+        held.clear();
+        due.forEach(Runnable::run);
+      }
+    } finally {
+      depth--;
     }
   }
 }

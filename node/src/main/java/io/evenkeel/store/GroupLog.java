@@ -2,9 +2,11 @@ package io.evenkeel.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.runtime.Burst;
 import io.evenkeel.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -50,6 +52,12 @@ public final class GroupLog {
   private long tailBytes;
   private long lastTakenNanos;
   private int truncations;
+
+  private record Synced(long position, int truncations) {}
+
+  /** The last entry that the disk has synced, until the loop has heard of it. */
+  private final AtomicReference<@Nullable Synced> unreported = new AtomicReference<>();
+
   private @Nullable Stop stop;
   private @Nullable Runnable whenClosed;
   private Consumer<Entry> onApplied = _ -> {};
@@ -354,7 +362,7 @@ public final class GroupLog {
         .syncWithin(
             store.beat.waitOf(entry, lastTakenNanos),
             () -> batchFor(entry, row.get(), replaces, keeping),
-            onLoop(() -> synced(position, truncationsThen)));
+            () -> noteSynced(new Synced(position, truncationsThen)));
   }
 
   private List<Disk.Step> batchFor(
@@ -368,9 +376,17 @@ public final class GroupLog {
     return steps;
   }
 
-  private void synced(long position, int truncationsThen) {
-    if (truncations == truncationsThen) {
-      durable = position;
+  /** Entries that are synced together are reported once, and so committed and applied together. */
+  private void noteSynced(Synced entry) {
+    if (unreported.getAndSet(entry) == null) {
+      Burst.wake(() -> loop.executeHere(this::takeSynced));
+    }
+  }
+
+  private void takeSynced() {
+    Synced last = unreported.getAndSet(null);
+    if (!closed && last != null && truncations == last.truncations) {
+      durable = last.position;
       observer.advanced();
     }
   }

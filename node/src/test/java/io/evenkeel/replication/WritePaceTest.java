@@ -7,6 +7,7 @@ import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteReply;
 import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.replication.PeerMessage.Progress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ class WritePaceTest {
   private final Rig rig = new Rig(SERVERS, 12, 1);
   private final List<CompletableFuture<List<WriteResult>>> bulks = new ArrayList<>();
   private int rounds;
+  private int reports;
   private int overtaken;
 
   WritePaceTest() {
@@ -29,6 +31,8 @@ class WritePaceTest {
         (_, _, message) -> {
           if (message instanceof Append append && !append.entries().isEmpty()) {
             rounds++;
+          } else if (message instanceof Progress) {
+            reports++;
           } else if (message instanceof WriteReply reply) {
             for (Verdict verdict : reply.verdicts()) {
               overtaken +=
@@ -51,6 +55,16 @@ class WritePaceTest {
 
     become(0.1, 1_000);
     assertThat(roundsOfAFeed()).isLessThan(calm / 3);
+  }
+
+  @Test
+  void theEntriesOfARoundAreReportedTogether() {
+    become(0.1, 1_000);
+    reports = 0;
+
+    int made = roundsOfAFeed();
+
+    assertThat(reports).isLessThan(4 * made);
   }
 
   @Test

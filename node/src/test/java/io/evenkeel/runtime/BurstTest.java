@@ -25,6 +25,16 @@ class BurstTest {
   }
 
   @Test
+  void whatAWakeUpSetsOffComesAfterTheOthers() {
+    try (var _ = Burst.begin()) {
+      Burst.wake(() -> Burst.wake(() -> woken.add("set off")));
+      Burst.wake(() -> woken.add("second"));
+    }
+
+    assertThat(woken).containsExactly("second", "set off");
+  }
+
+  @Test
   void aBurstThatThrowsLosesNoWakeUp() {
     assertThatIllegalStateException()
         .isThrownBy(

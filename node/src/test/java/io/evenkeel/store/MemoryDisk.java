@@ -2,6 +2,7 @@ package io.evenkeel.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.runtime.Burst;
 import io.evenkeel.runtime.DiskSpace;
 import io.evenkeel.runtime.DurableFiles;
 import io.evenkeel.runtime.Loop;
@@ -249,7 +250,9 @@ public final class MemoryDisk {
       syncAll();
       List<Runnable> done = List.copyOf(toSync);
       toSync.clear();
-      done.forEach(Runnable::run);
+      try (var _ = Burst.begin()) {
+        done.forEach(Runnable::run);
+      }
     }
 
     private void after(Duration longest, Runnable task) {
