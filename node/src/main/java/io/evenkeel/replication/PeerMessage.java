@@ -240,6 +240,12 @@ public sealed interface PeerMessage extends Message {
       long rollCall,
       @Since(TimedEdits.LEVEL) @Nullable Echo echo)
       implements GroupMessage {
+    /** On the connection of the appends, each carries TCP's acknowledgement of the other. */
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+
     public Progress with(long appliedPosition, @Nullable Echo newEcho) {
       return new Progress(
           group,

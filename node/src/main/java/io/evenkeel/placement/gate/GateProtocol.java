@@ -82,6 +82,12 @@ public final class GateProtocol {
       int server, long run, long number, int group, long position, boolean recalled)
       implements Message {
     static final int NO_GROUP = -1;
+
+    /** So that it can share a packet with the follower's next report. */
+    @Override
+    public boolean bulky() {
+      return !recalled;
+    }
   }
 
   /** Gives back claims, unless their changes have landed. It follows the ask on its connection. */

@@ -26,6 +26,9 @@ final class Lender {
   /** No room is lent for this long after a claim was refused. */
   private static final long WARY_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** A leader has several passes, so it seldom waits for one to come back. */
+  private static final Duration COUNTED_WITHIN = Duration.ofMillis(25);
+
   private static final class Borrower {
     final Address address;
     long number;
@@ -147,7 +150,8 @@ final class Lender {
     borrowers.forEach(
         (run, borrower) -> {
           if (borrower.loan != null && whom.test(borrower)) {
-            network.send(
+            network.sendWithin(
+                borrower.recalled ? Duration.ZERO : COUNTED_WITHIN,
                 borrower.address,
                 new Counted(self, run, borrower.number, group, position, borrower.recalled));
           }
