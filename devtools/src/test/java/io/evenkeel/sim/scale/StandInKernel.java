@@ -41,7 +41,7 @@ record StandInKernel(
             + shelves * scheduler.value(Cost.COVER_PERCENT) / 100
             + covered * scheduler.value(Cost.COVERED_SHARE_PERCENT) / 100;
     double luck = StrictMath.exp(FRAME_SPREAD * (random.nextGaussian() - FRAME_SPREAD / 2));
-    return new Opened(this, shares, searches * luck);
+    return new Opened(this, shares, searches * luck, cut);
   }
 
   private void writeHits(Plan plan, List<Share> shares, AnswerWriter answer) {
@@ -65,11 +65,16 @@ record StandInKernel(
     }
   }
 
-  private record Opened(StandInKernel kernel, List<Share> shares, double searches)
+  private record Opened(StandInKernel kernel, List<Share> shares, double searches, Cut cut)
       implements Snapshot {
     @Override
     public List<Integer> refused() {
       return List.of();
+    }
+
+    @Override
+    public Cut shown(int group) {
+      return cut;
     }
 
     @Override
