@@ -21,10 +21,12 @@ import io.evenkeel.map.RouterRoster;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.replication.SimIndex;
 import io.evenkeel.replication.SimServer;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.statistics.Publisher;
 import io.evenkeel.statistics.StatisticsClients;
+import io.evenkeel.store.Cut;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.Tree;
 import java.nio.file.Path;
@@ -132,9 +134,20 @@ final class WideSearches {
         node,
         node.calls(),
         server.maps,
-        (_, _, shares, _) -> new Shares(shares),
+        (indexId, asOf, shares, cut) -> open(run.index(), indexId, asOf, shares, cut),
         run.replication(),
         new ShareServer.Threads(node, node));
+  }
+
+  /** The guard holds an answer back for the edits that the server's index would show. */
+  private static Shares open(
+      SimIndex index, long indexId, ClusterMap asOf, List<Share> shares, Cut cut) {
+    var shown = new HashMap<Integer, Cut>();
+    for (Share share : shares) {
+      shown.computeIfAbsent(
+          share.group(), group -> index.open(group, indexId, asOf.ranges(), cut).shown());
+    }
+    return new Shares(shares, shown);
   }
 
   private static long matches(int group, int owner) {
@@ -155,7 +168,13 @@ final class WideSearches {
     return reading.apply(ONE_LISTING);
   }
 
-  private record Shares(List<Share> shares) implements ShareIndex.Snapshot {
+  private record Shares(List<Share> shares, Map<Integer, Cut> shown)
+      implements ShareIndex.Snapshot {
+    @Override
+    public Cut shown(int group) {
+      return shown.get(group);
+    }
+
     @Override
     public List<Integer> refused() {
       return List.of();
