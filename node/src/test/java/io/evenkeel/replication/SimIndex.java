@@ -80,6 +80,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private DiskSpace.Level memory = DiskSpace.Level.AMPLE;
   private boolean anotherIsUnready;
   private boolean redefined;
+  private boolean forgetful;
   private int opening = -1;
   private int hesitations;
   private Duration lag = Duration.ZERO;
@@ -148,6 +149,11 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   @Override
   public void keepReplacedAfter(Cut cut) {
     keptAfter = cut;
+  }
+
+  /** Forgets what each edit has replaced as soon as it is searchable, or stops doing so. */
+  public void beForgetful(boolean forgets) {
+    forgetful = forgets;
   }
 
   /** Can no longer leave out any edit that is searchable now. */
@@ -333,7 +339,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     }
     held.waiting.clear();
     held.searchable = held.applied;
-    held.forgetUpTo(keptAfter.of(group));
+    held.forgetUpTo(forgetful ? Long.MAX_VALUE : keptAfter.of(group));
   }
 
   private List<Long> indexIds() {

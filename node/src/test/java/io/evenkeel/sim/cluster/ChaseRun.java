@@ -91,6 +91,7 @@ final class ChaseRun extends LaggingRun {
 
   private void write(RaceHistory id, Kind kind) {
     writers.writeAll(index, List.of(id), kind, writers::anyTitle);
+    ambush();
     chasers.probe(id);
   }
 

@@ -10,9 +10,14 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches a group's shares at owners and covers while a write is under way, asking each guard as a
@@ -55,35 +60,94 @@ final class ChasingSearches {
     if (!id.busy() || !ledger.isCurrentIn(asOf)) {
       return;
     }
-    Group group = asOf.groupOf(Hashes.of(id.id));
-    for (int owner : group.owners()) {
-      int asked = cluster.random().nextInt(3) == 0 ? owner : cluster.any(group.members());
-      ServerProcess server = cluster.at(asOf.server(asked));
-      if (server.answers(ledger, group.id(), asOf)) {
-        new Visit(ledger, asOf, group, List.of(owner), server).start(Duration.ZERO);
+    var search = new Search(ledger, id, asOf);
+    for (int owner : search.group.owners()) {
+      ServerProcess server = search.anyMember(owner);
+      if (server.answers(ledger, search.group.id(), asOf)) {
+        new Visit(search, List.of(owner), server).start(Duration.ZERO);
       }
     }
   }
 
-  /**
-   * Searches the id's group at one server: in one request, which can also show a delete, or in one
-   * for each share. Now and then the search's thread stalls between its steps.
-   */
+  /** Searches the id's group at one server, in one request or in one for each share. */
   void searchAt(Ledger ledger, IdHistory id, ServerInfo member, ClusterMap asOf) {
-    ServerProcess server = cluster.at(member);
-    if (server.run() == null || !ledger.isCurrentIn(asOf)) {
-      return;
+    var search = new Search(ledger, id, asOf);
+    if (cluster.random().nextBoolean()) {
+      search.ask(cluster.at(member), search.group.owners());
+    } else {
+      search.group.owners().forEach(owner -> search.ask(cluster.at(member), List.of(owner)));
     }
-    Group group = asOf.groupOf(Hashes.of(id.id));
-    Duration stall = cluster.random().nextInt(8) == 0 ? cluster.upTo(LONGEST_STALL) : Duration.ZERO;
-    List<List<Integer>> requests =
-        cluster.random().nextBoolean()
-            ? List.of(group.owners())
-            : group.owners().stream().map(List::of).toList();
-    requests.forEach(owners -> new Visit(ledger, asOf, group, owners, server).start(stall));
   }
 
+  /** Takes each share of the id's group from any member, at any moment within that time. */
+  void searchAcross(Ledger ledger, IdHistory id, ClusterMap asOf, Duration spread) {
+    var search = new Search(ledger, id, asOf);
+    for (int owner : search.group.owners()) {
+      cluster.world.after(
+          cluster.upTo(spread), () -> search.ask(search.anyMember(owner), List.of(owner)));
+    }
+  }
+
+  /** One search of one group. Once it has all the shares, it has also shown the deletes. */
+  private final class Search {
+    final Ledger ledger;
+    final ClusterMap asOf;
+    final Group group;
+    final long fromNanos = cluster.world.nowNanos();
+    private final Map<String, Floor> unseen = new LinkedHashMap<>();
+    private final Map<String, Visit> seen = new HashMap<>();
+    private final List<Visit> answered = new ArrayList<>();
+
+    Search(Ledger ledger, IdHistory id, ClusterMap asOf) {
+      this.ledger = ledger;
+      this.asOf = asOf;
+      group = asOf.groupOf(Hashes.of(id.id));
+      for (IdHistory each : ledger.inGroup(group.id(), asOf.ranges())) {
+        unseen.put(each.id, new Floor(each, each.floor(), each.mayBeNew()));
+      }
+    }
+
+    ServerProcess anyMember(int owner) {
+      int asked = cluster.random().nextInt(3) == 0 ? owner : cluster.any(group.members());
+      return cluster.at(asOf.server(asked));
+    }
+
+    /** Now and then the search's thread stalls between its steps. */
+    void ask(ServerProcess server, List<Integer> owners) {
+      if (server.run() != null) {
+        boolean stalls = cluster.random().nextInt(8) == 0;
+        new Visit(this, owners, server).start(stalls ? cluster.upTo(LONGEST_STALL) : Duration.ZERO);
+      }
+    }
+
+    void take(Visit visit, List<Listing> listings) {
+      for (Listing hit : listings) {
+        if (visit.owners.contains(hit.owner().at(group.generation()))) {
+          Visit other = seen.put(hit.id(), visit);
+          Violation.unless(other == null, () -> hit.id() + " is in " + other + " and in " + visit);
+          Floor floor = unseen.remove(hit.id());
+          if (floor != null) {
+            found(floor, hit, visit);
+          }
+        }
+      }
+      answered.add(visit);
+      if (answered.stream().mapToInt(each -> each.owners.size()).sum() == group.owners().size()) {
+        unseen.values().stream()
+            .filter(it -> !it.mayBeNew)
+            .forEach(it -> found(it, null, answered));
+      }
+    }
+
+    private void found(Floor floor, @Nullable Listing hit, Object where) {
+      floor.id.found(hit, floor.number, where);
+      tally.count(HITS);
+    }
+  }
+
+  /** One request of a search, on its way through a server. */
   private final class Visit {
+    private final Search search;
     private final Ledger ledger;
     private final ClusterMap asOf;
     private final Group group;
@@ -91,32 +155,27 @@ final class ChasingSearches {
     private final ServerProcess server;
     private final SimServer run;
     private final ShareGuard.Pass pass;
-    private final long cameNanos = cluster.world.nowNanos();
-    private final List<Floor> floors;
 
-    Visit(Ledger ledger, ClusterMap asOf, Group group, List<Integer> owners, ServerProcess server) {
-      this.ledger = ledger;
-      this.asOf = asOf;
-      this.group = group;
+    Visit(Search search, List<Integer> owners, ServerProcess server) {
+      this.search = search;
       this.owners = owners;
       this.server = server;
+      ledger = search.ledger;
+      asOf = search.asOf;
+      group = search.group;
       run = server.run();
       pass = run.replication().pass(ledger.indexId, asOf);
-      floors =
-          ledger.inGroup(group.id(), asOf.ranges()).stream()
-              .map(id -> new Floor(id, id.floor(), id.mayBeNew()))
-              .toList();
     }
 
     void start(Duration stall) {
-      ifPassed(owner -> pass.confirm(group.id(), owner), stall, () -> search(stall));
+      ifPassed(owner -> pass.confirm(group.id(), owner), stall, () -> open(stall));
     }
 
     private boolean isAllowed() {
       return run.equals(server.run()) && server.answers(ledger, group.id(), asOf);
     }
 
-    private void search(Duration stall) {
+    private void open(Duration stall) {
       if (!isAllowed()) {
         return;
       }
@@ -150,17 +209,8 @@ final class ChasingSearches {
     }
 
     private void show(List<Listing> hits) {
-      for (Floor floor : ledger.closed ? List.<Floor>of() : floors) {
-        Listing hit =
-            hits.stream()
-                .filter(each -> each.id().equals(floor.id.id))
-                .filter(each -> owners.contains(each.owner().at(group.generation())))
-                .findAny()
-                .orElse(null);
-        if (hit != null || (owners.equals(group.owners()) && !floor.mayBeNew)) {
-          floor.id.found(hit, floor.number, this);
-          tally.count(HITS);
-        }
+      if (!ledger.closed) {
+        search.take(this, hits);
       }
     }
 
@@ -179,8 +229,8 @@ final class ChasingSearches {
 
     @Override
     public String toString() {
-      return "a search from %s of shares %s of %s at %s, map %d"
-          .formatted(Attempt.millis(cameNanos), owners, group, server, asOf.version());
+      return "a search from %s of shares %s of group %d at %s, map %d"
+          .formatted(Attempt.millis(search.fromNanos), owners, group.id(), server, asOf.version());
     }
   }
 }

@@ -44,6 +44,7 @@ final class GuardChaseRun extends LaggingRun {
     var exact = new Searches(cluster, tally);
     repeat(100, () -> exact.search(ledger));
     repeat(5, () -> exact.checkNextIndex(ledger));
+    repeat(30, this::searchAcross);
     var shuffler = new Shuffler(cluster, tally);
     cluster.repeat(500, () -> shuffler.moveSome(0));
     sufferLags(() -> {});
@@ -52,7 +53,16 @@ final class GuardChaseRun extends LaggingRun {
 
   private void writeSome() {
     long sentNanos = world.nowNanos();
-    clients.writeSome(ledger).forEach(id -> probe(id, id.next() - 1, sentNanos));
+    List<IdHistory> ids = clients.writeSome(ledger);
+    ids.forEach(id -> probe(id, id.next() - 1, sentNanos));
+    if (!ids.isEmpty()) {
+      ambush();
+    }
+  }
+
+  private void searchAcross() {
+    Duration spread = Duration.ofMillis(pick(0, 5, 200));
+    searches.searchAcross(ledger, cluster.any(ledger.ids), anyRecentMap(), spread);
   }
 
   /** Asks one member after another, ever less often, until some reply has shown the write. */

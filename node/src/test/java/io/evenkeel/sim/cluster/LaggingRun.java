@@ -39,6 +39,9 @@ abstract class LaggingRun extends SeededRun {
   private static final Duration LONGEST_FAULT = Duration.ofSeconds(8);
 
   private final boolean rises = random.nextInt(5) == 0;
+  private final Lags lags = new Lags(cluster, trace);
+  private final double ambushChance = pick(0, 3, 15) / 100.0;
+  private Runnable fault = () -> {};
 
   LaggingRun(long seed, Consumer<String> trace, Function<SimWorld, WholeNodes> whole) {
     super(seed, trace, whole, shape -> withFewGroups(shape, seed));
@@ -55,7 +58,7 @@ abstract class LaggingRun extends SeededRun {
         usual ? Math.clamp(shape.servers(), 3, 4) : shape.servers(),
         usual ? 1 : shape.perMachine(),
         1 + Math.floorMod(seed, 3),
-        usual ? 3 : shape.groupSize(),
+        usual ? 3 : seed % 8 == 3 ? 2 : shape.groupSize(),
         Math.min(5, shape.routers()));
   }
 
@@ -65,7 +68,8 @@ abstract class LaggingRun extends SeededRun {
     startChanges();
     var faults = new Faults(cluster, operator, () -> {}, LONGEST_FAULT, trace);
     List<Faults.Kind> kinds = Stream.generate(() -> cluster.any(FAULTS)).limit(3).toList();
-    sometimes(0.7, pick(2_000, 5_000), () -> faults.inject(cluster.any(kinds)));
+    sometimes(0.7, pick(2_000, 5_000), () -> fault = () -> faults.inject(cluster.any(kinds)));
+    repeat(1_000, this::injectFault);
     for (int i = 0; i < SECONDS; i++) {
       world.runFor(Duration.ofSeconds(1));
       check.run();
@@ -80,10 +84,27 @@ abstract class LaggingRun extends SeededRun {
     cluster.awaitRest(RECOVERY_LIMIT);
   }
 
+  /**
+   * Call it when a write has been sent. A fault that is due, and now and then a lag, comes at some
+   * step of that write.
+   */
+  final void ambush() {
+    Duration delay = cluster.upTo(Duration.ofMillis(30));
+    world.after(delay, () -> loaded(this::injectFault));
+    if (random.nextDouble() < ambushChance) {
+      world.after(delay, () -> loaded(lags::inject));
+    }
+  }
+
+  private void injectFault() {
+    Runnable due = fault;
+    fault = () -> {};
+    due.run();
+  }
+
   private void startLags() {
     Duration delay = Duration.ofNanos(pick(20_000, 200_000, 1_000_000));
     world.weather(new SimWorld.Weather(delay, 0, Duration.ZERO, 0, 0));
-    var lags = new Lags(cluster, trace);
     repeat(pick(100, 300, 800), lags::inject);
     sometimes(0.7, 100, lags::driftClocks);
   }
@@ -91,7 +112,7 @@ abstract class LaggingRun extends SeededRun {
   private void startChanges() {
     var shuffler = new Shuffler(cluster, tally);
     sometimes(0.5, pick(300, 1_500), () -> shuffler.moveSome(0.3));
-    sometimes(0.5, pick(700, 3_000), this::handOver);
+    sometimes(0.5, pick(250, 1_000, 3_000), this::handOver);
     sometimes(0.3, 3_000, new Splits(cluster, operator, trace)::splitOne);
     if (rises && risesToNewestLevel()) {
       world.after(cluster.upTo(Duration.ofSeconds(SECONDS / 2)), this::letTheLevelRise);

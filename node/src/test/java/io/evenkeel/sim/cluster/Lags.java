@@ -26,6 +26,7 @@ final class Lags {
     LINK_LOSSY,
     LINK_CUT,
     MUTE_OR_DEAF,
+    CUT_FROM_PEERS,
     ROUTER_CUT
   }
 
@@ -85,18 +86,24 @@ final class Lags {
         }
       }
       case LINK_LOSSY -> slow(server.address, peer, lag.dividedBy(20), 0.35, length);
-      case LINK_CUT -> cut(server.address, peer, lag.multipliedBy(3));
+      case LINK_CUT -> cut(server.address, peer, length);
       case MUTE_OR_DEAF -> {
         boolean mute = cluster.random().nextBoolean();
         for (Address each : peers) {
-          cut(mute ? server.address : each, mute ? each : server.address, lag.multipliedBy(3));
+          cut(mute ? server.address : each, mute ? each : server.address, length);
+        }
+      }
+      case CUT_FROM_PEERS -> {
+        for (Address each : peers) {
+          cut(server.address, each, length);
+          cut(each, server.address, length);
         }
       }
       case ROUTER_CUT -> cut(cluster.any(cluster.routers).address, server.address, length);
     }
   }
 
-  /** A stand-in that crawls also forgets what edits replaced, as a real one may at any time. */
+  /** A stand-in cannot crawl. Instead it leaves no edit out, as a real one may at any time. */
   private void slowIndex(Kind kind, ServerProcess server, Duration lag, Duration length) {
     if (cluster.whole != null) {
       SimThreads threads = server.node.threads();
@@ -107,9 +114,10 @@ final class Lags {
       }
     } else if (server.run() != null) {
       SimIndex index = server.run().index();
-      index.hesitate(kind == Kind.INDEX_STALLS ? length : lag);
-      if (kind == Kind.INDEX_CRAWLS) {
-        index.forgetReplaced();
+      switch (kind) {
+        case INDEX_LAGS -> index.hesitate(lag);
+        case INDEX_STALLS -> index.hesitate(length);
+        default -> vary(length.multipliedBy(4), index::beForgetful, true, false);
       }
     }
   }
