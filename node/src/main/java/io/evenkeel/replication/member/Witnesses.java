@@ -169,10 +169,16 @@ public final class Witnesses {
       if (commit != null && member.answersFrom(log) && holds(commit)) {
         heard.add(other);
         promised = Math.max(promised, known.promised());
+        // A joiner may only be repeating this member's word, and not every other would ask it.
+        boolean witness = member.group().inSync().contains(other) || earlier.contains(other);
         if (known.owed() != null) {
-          member.timetable().learn(known.owed());
+          member
+              .timetable()
+              .learn(witness ? known.owed() : new Owed(known.owed().position(), null));
         }
-        learn(commit.position());
+        if (witness || commit.position() > log.committed()) {
+          learn(commit.position());
+        }
         member.apply(); // There may be no leader to tell of the commit.
       }
       judge();
