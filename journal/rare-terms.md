@@ -63,4 +63,5 @@ The model's 30M terms went through the same classes in one process, once, on bus
 
 **The price.** Keepers have room for two versions of that size, where they kept about 29. So a cursor by score on such an index lasts for ten to twenty minutes of writes, unless its router still has the version.
 
-**The checker** still allows 35% for a word in under 1,000 listings. With 10%, it passed all of 9,780 answers that it checked under writes. But it also judges OpenSearch, which counts by shard, and it goes by the counts as they were loaded.
+**The checker** allowed 35% for a word in under 1,000 listings. It now allows Evenkeel 10% from 100,000 listings, and passed all of 9,780 answers on 150,000 and all of 5,997 on 300,000, with seed 1006 and under writes. The search that showed the bug needs 2.4M listings, and was not run again.
+The 35% stays for OpenSearch, which counts by shard. It stays for smaller corpora too, since the checker goes by the counts as they were loaded.

@@ -25,6 +25,7 @@ Without that check, chance is left for a cursor of another index, one from befor
 
 - A further sort value for every search. It changes the shape of `sort`.
 - The counter with leaps of any length. At 512 marks a step, 128 steps equal a root's shortest leap, so an index with many mappings and one restart would be up to 36 times as likely to err.
+- One counter for the cluster's versions. Marks are also shifted by each index's fields, so every new field would need a new version, and a first page would have to wait for the root to give it.
 - A note for every mark, as for several indexes. Every search in order of score would then depend on the keepers.
 
 **Test.** `KeepersTest.eachVersionHasTheNextNumber`, `aVersionOutlivesARestartOfAllServersOnlyIfItsCountsDo` and `aNoteKeepsItsKeyWhenAnotherAsksForIt`. `CursorsTest.noMarkStandsForTwoKeptVersionsAsFieldsAreAdded` and `aMarkOfEitherLevelSaysHowToReadItAndLeavesItsScore`. `ScoreCursorsTest`. Open: `CursorsTest.noMarkOfOneIndexStandsForAVersionThatAnotherKeeps`.
