@@ -30,6 +30,22 @@ final class Drains {
   private static final class Wait {
     long askedAtNanos;
     boolean over;
+
+    /** Whether a review has found a word uneven, and so has set moves going. */
+    private boolean levelled;
+
+    private boolean wasReady;
+
+    /**
+     * Moves that are under way can undo what one review finds, since the leaving server still takes
+     * listings and the caps are still those of all. So they must have ended a review earlier.
+     */
+    void reviewed(boolean level, boolean settled) {
+      levelled |= !level;
+      boolean ready = level && settled;
+      over = levelled ? ready && wasReady : level;
+      wasReady = ready;
+    }
   }
 
   private final Tree tree;
@@ -104,7 +120,12 @@ final class Drains {
               State without = state.without(leaving, counted.tally());
               return stuck
                   .review(without)
-                  .thenRun(() -> waits.forEach(each -> each.over = stuck.areAtTheirBest(without)));
+                  .thenRun(
+                      () ->
+                          waits.forEach(
+                              each ->
+                                  each.reviewed(
+                                      stuck.areAtTheirBest(without), without.isSettled())));
             },
             loop);
   }

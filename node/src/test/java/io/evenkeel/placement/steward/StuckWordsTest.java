@@ -84,7 +84,23 @@ class StuckWordsTest {
 
     counts = new int[] {119, 119, 88, 87, 87};
     review();
+    review();
     assertThat(mayDrain()).isTrue();
+  }
+
+  @Test
+  void norDoesItStartAtALevelMomentBetweenMoves() {
+    counts = new int[] {126, 126, 83, 83, 82};
+    assertThat(mayDrain()).isFalse();
+    review();
+
+    counts = new int[] {119, 119, 88, 87, 87};
+    review();
+    assertThat(mayDrain()).isFalse();
+
+    counts = new int[] {122, 122, 86, 85, 85};
+    review();
+    assertThat(mayDrain()).isFalse();
   }
 
   @Test
@@ -95,7 +111,7 @@ class StuckWordsTest {
     }
 
     counts = new int[] {1_190, 1_190, 970, 830, 820};
-    assertThat(secondsWaitedOf(5)).isEqualTo(1);
+    assertThat(secondsWaitedOf(5)).isEqualTo(2);
   }
 
   @Test
