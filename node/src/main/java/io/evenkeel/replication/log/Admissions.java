@@ -257,7 +257,7 @@ public final class Admissions {
       receipt = new Receipt(part.original(), List.of(Receipt.Item.DEFERRED));
       leader.append(leader.marks(), List.of(), receipt);
     }
-    leader.acknowledgeLater(new Receipt(part.request(), receipt.items()), offer::tell);
+    leader.acknowledgeLater(new Receipt(part.request(), receipt.items()), offer::released, offer::tell);
     return null;
   }
 
@@ -503,7 +503,7 @@ public final class Admissions {
         waitlist.logged(part);
       }
       kept.keepUndecided(part, receipt.items(), host.now());
-      leader.acknowledgeLater(receipt, this::tell);
+      leader.acknowledgeLater(receipt, this::released, this::tell);
     }
 
     @Override
@@ -537,10 +537,15 @@ public final class Admissions {
       waiting.ended(workload, part);
     }
 
+    /** A write that only waits to be due makes room for the next. */
+    void released() {
+      job.acknowledged(host.now());
+      endJob();
+    }
+
     void tell(Verdict verdict) {
       if (verdict instanceof Verdict.Done) {
-        job.acknowledged(host.now());
-        endJob();
+        released(); // A barrier logs nothing.
       }
       reply(from, attempt.attempt(), List.of(verdict));
     }

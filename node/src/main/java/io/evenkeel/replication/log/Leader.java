@@ -59,6 +59,8 @@ public final class Leader implements Leading {
       @Nullable Stamps start,
       Consumer<Verdict> router) {}
 
+  private record Work(long position, Runnable whenDone) {}
+
   final Member member;
   final IdQueue queue = new IdQueue();
   final Footprints footprints = new Footprints();
@@ -75,6 +77,7 @@ public final class Leader implements Leading {
   private final GroupLog log;
   private final Map<Replica, FollowerLink> links = new LinkedHashMap<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final ArrayDeque<Work> working = new ArrayDeque<>();
   private final Joins joins;
   private final Moves moves;
   private final Upkeep upkeep;
@@ -279,9 +282,14 @@ public final class Leader implements Leading {
     flushSoon();
   }
 
-  /** Tells the router once everything logged so far can be acknowledged; never, if deposed. */
-  void acknowledgeLater(Receipt receipt, Consumer<Verdict> router) {
+  /**
+   * Tells the router once everything logged so far can be acknowledged; never, if deposed.
+   *
+   * @param whenReleased runs before that, once the members have no more work to do for it
+   */
+  void acknowledgeLater(Receipt receipt, Runnable whenReleased, Consumer<Verdict> router) {
     host.loop.requireInLoop();
+    working.add(new Work(log.last().position(), whenReleased));
     waiters.add(new Waiter(Positions.end(member), 0, host.now(), receipt, null, router));
     flushSoon();
   }
@@ -426,12 +434,16 @@ public final class Leader implements Leading {
 
   private void acknowledge() {
     long due = established() ? announcer.advance(epochStart, releasedByMost()) : -1;
-    long released = Math.min(due, member.releases().released());
+    long released = established() ? member.releases().released() : -1;
     long answered = rollCalls;
     for (FollowerLink link : needed) {
       released = Math.min(released, link.released);
       answered = Math.min(answered, link.answeredCall);
     }
+    while (!working.isEmpty() && working.getFirst().position <= released) {
+      working.removeFirst().whenDone.run();
+    }
+    released = Math.min(released, due);
     long timedAfter = member.timetable().timedAfter();
     boolean untimed = log.overwrites().cleared() < timedAfter;
     if ((member.clearance().clear(released) || released >= timedAfter) && untimed) {
