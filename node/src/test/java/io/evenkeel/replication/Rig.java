@@ -191,19 +191,28 @@ final class Rig {
                     || !append.announcement().steps().isEmpty()));
   }
 
-  /** Leaves both followers' searches in doubt for so long that they ask for the longest notice. */
+  /** Has both followers meet doubt until they ask for the longest notice. */
   void lengthenNotice() {
-    put("notice", "one");
+    put("notice", "first");
     run(0.1);
     List<Integer> followers = List.of(follower(0), follower(1));
-    followers.forEach(each -> server(each).index().stall(false));
-    var edit = send(op("notice", "two"));
-    run(0.14);
-    followers.forEach(each -> await(search(each, "notice")));
-    run(0.1);
-    followers.forEach(each -> server(each).index().resume());
-    written(await(edit));
-    run(0.05);
+    for (int round = 0; round < 9; round++) {
+      followers.forEach(each -> server(each).index().stall(false));
+      var edit = send(op("notice", "text " + round));
+      run(0.01);
+      SimNode leader = server(leader()).node();
+      leader.pause();
+      run(0.26);
+      var searches = followers.stream().map(each -> search(each, "notice")).toList();
+      followers.forEach(each -> server(each).node().pause());
+      run(0.01);
+      followers.forEach(each -> server(each).node().resume());
+      searches.forEach(this::await);
+      leader.resume();
+      followers.forEach(each -> server(each).index().resume());
+      written(await(edit));
+    }
+    put("notice", "last");
   }
 
   ClusterMap map() {

@@ -138,7 +138,20 @@ class TimedEditsTest {
     rig.lengthenNotice();
     assertThat(rig.time(() -> rig.put("a", "two"))).isGreaterThan(Duration.ofMillis(100));
 
-    rig.run(20);
+    for (int i = 0; i < 80; i++) {
+      SERVERS.forEach(server -> search(server, "a"));
+      rig.run(0.5);
+    }
+    assertThat(rig.time(() -> rig.put("a", "three"))).isLessThan(Duration.ofMillis(30));
+  }
+
+  @Test
+  void andEndsWithTheSearches() {
+    rig.lengthenNotice();
+    rig.run(1);
+    rig.put("a", "one");
+
+    assertThat(rig.time(() -> rig.put("a", "two"))).isLessThan(Duration.ofMillis(300));
     assertThat(rig.time(() -> rig.put("a", "three"))).isLessThan(Duration.ofMillis(30));
   }
 

@@ -257,7 +257,8 @@ public final class Admissions {
       receipt = new Receipt(part.original(), List.of(Receipt.Item.DEFERRED));
       leader.append(leader.marks(), List.of(), receipt);
     }
-    leader.acknowledgeLater(new Receipt(part.request(), receipt.items()), offer::released, offer::tell);
+    leader.acknowledgeLater(
+        new Receipt(part.request(), receipt.items()), offer::released, offer::tell);
     return null;
   }
 

@@ -34,7 +34,7 @@ public final class Host {
   public final IndexWaits indexWaits;
   public final SlowWrites slowCommits;
   public final Reentry reentry = new Reentry(this);
-  final Notices notices;
+  public final Notices notices;
   final Rivals rivals = new Rivals(this);
 
   /** The map that this server acts on, which can trail the newest that it has. */

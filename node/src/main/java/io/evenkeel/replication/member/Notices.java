@@ -1,6 +1,5 @@
 package io.evenkeel.replication.member;
 
-import io.evenkeel.map.Replica;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Clock;
 import java.util.HashMap;
@@ -8,11 +7,19 @@ import java.util.Map;
 
 /**
  * How far ahead this server would like each leader to promise. A long notice delays writes, and one
- * that is too short makes searches poll. So it grows only when a search has been in doubt, and
- * otherwise fades. Confined to the loop.
+ * that is too short makes searches poll. So it grows by half when a search has been in doubt, and
+ * otherwise fades. One hiccup changes it little. See journal/timed-edits.md. Confined to the loop.
  */
 public final class Notices {
-  private static final double HALF_LIFE = 2 * Timing.SECOND;
+  private static final double HALF_LIFE = 4 * Timing.SECOND;
+
+  /** A server that has had no search for this long wants none. */
+  private static final long UNSEARCHED = Timing.SECOND;
+
+  /** A doubt that is settled this soon is not worth more than {@link #SHORT_NOTICE}. */
+  private static final long BRIEF_DOUBT = 2 * Timing.MILLI;
+
+  private static final long SHORT_NOTICE = 8 * Timing.MILLI;
 
   private record Wish(long nanos, long sinceNanos) {}
 
@@ -21,13 +28,22 @@ public final class Notices {
   /** By server. */
   private final Map<Integer, Wish> wishes = new HashMap<>();
 
+  private volatile long searchedNanos;
+
   Notices(Clock clock) {
     this.clock = clock;
+    searchedNanos = clock.nowNanos() - UNSEARCHED;
   }
 
-  long wantedOf(Replica leader) {
-    Wish wish = wishes.get(leader.server());
-    return wish == null ? 0 : faded(wish.nanos, clock.nowNanos() - wish.sinceNanos);
+  /** Notes that a search came at that time. Any thread may call. */
+  public void searched(long nanos) {
+    searchedNanos = nanos;
+  }
+
+  long wantedOf(int leader) {
+    long now = clock.nowNanos();
+    Wish wish = now - searchedNanos < UNSEARCHED ? wishes.get(leader) : null;
+    return wish == null ? 0 : faded(wish.nanos, now - wish.sinceNanos);
   }
 
   /** What is left of a wish of that age. */
@@ -36,11 +52,12 @@ public final class Notices {
     return left < Timing.MILLI ? 0 : left;
   }
 
-  /** Notes that a promise with that notice had run out so long before the next came. */
-  void fellShort(Replica leader, long noticeNanos, long lapseNanos) {
-    long needed = Math.clamp(noticeNanos + 2 * lapseNanos, 0, Timing.LONGEST_NOTICE);
-    if (needed > wantedOf(leader)) {
-      wishes.put(leader.server(), new Wish(needed, clock.nowNanos()));
+  /** Notes that a search was in doubt for so long, when the leader gave that notice. */
+  void doubted(int leader, long noticeNanos, long waitedNanos) {
+    long longer = noticeNanos * 3 / 2 + Math.clamp(waitedNanos, BRIEF_DOUBT, SHORT_NOTICE);
+    long wish = Math.min(longer, waitedNanos < BRIEF_DOUBT ? SHORT_NOTICE : Timing.LONGEST_NOTICE);
+    if (wish > wantedOf(leader)) {
+      wishes.put(leader, new Wish(wish, clock.nowNanos()));
     }
   }
 }

@@ -76,7 +76,8 @@ public final class TimedSearches {
     void begin() {
       look();
       if (!settled.isDone()) {
-        timetable.noteDoubt();
+        var _ =
+            settled.thenRun(() -> timetable.doubted(member.group().leader(), host.now() - nanos));
         var _ = polls.heardSince(standing.epoch(), nanos).thenAcceptAsync(this::polled, host.loop);
       }
     }

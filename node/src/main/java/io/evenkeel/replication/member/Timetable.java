@@ -41,9 +41,6 @@ public final class Timetable {
   /** Whether the other member of an earlier pair may have shown any commit, and told nobody. */
   private volatile boolean owesCommits;
 
-  /** Whether a search has been in doubt since the leader was last heard. */
-  private volatile boolean doubted;
-
   /** That of the last promise, if there has been one in this epoch. */
   private @Nullable Long lastNoticeNanos;
 
@@ -124,8 +121,11 @@ public final class Timetable {
     return nanos - schedule.promisedNanos() < 0;
   }
 
-  void noteDoubt() {
-    doubted = true;
+  /** Asks the leader for a longer notice, since a search has been in doubt for so long. */
+  void doubted(int leader, long waitedNanos) {
+    if (lastNoticeNanos != null) {
+      host.notices.doubted(leader, lastNoticeNanos, waitedNanos);
+    }
   }
 
   /** Runs the task once, when more is known. */
@@ -176,10 +176,6 @@ public final class Timetable {
     timedAfter = word.timedAfter();
     long leaderNanos = host.neighbours.readClock(leader, word.nanos());
     long now = host.now();
-    if (doubted && lastNoticeNanos != null) {
-      host.notices.fellShort(leader, lastNoticeNanos, now - schedule.promisedNanos());
-    }
-    doubted = false;
     lastNoticeNanos = word.yourNanos() == null ? null : word.noticeNanos();
     var told = new ArrayList<>(List.of(new Window(word.due(), now, now)));
     for (Step step : word.steps()) {
@@ -213,7 +209,7 @@ public final class Timetable {
     Long passed = host.neighbours.clockHasPassed(leader);
     return timedAfter == NEVER
         ? null
-        : new Echo(known(), owed(), host.now(), passed, host.notices.wantedOf(leader));
+        : new Echo(known(), owed(), host.now(), passed, host.notices.wantedOf(leader.server()));
   }
 
   /** Has this member, as the leader, time the edits that it logs from now on. */

@@ -32,6 +32,7 @@ final class SearchPass implements ShareGuard.Pass {
     this.asOf = asOf;
     cameNanos = host.now();
     dueNanos = cameNanos;
+    host.notices.searched(cameNanos);
   }
 
   @Override
