@@ -167,10 +167,12 @@ public final class Admissions {
   }
 
   private void begin(List<Offer> offers) {
-    boolean few =
-        offers.stream().mapToInt(each -> each.part.ops().size() + each.part.settled().size()).sum()
-            <= FEW_WRITES;
-    host.offLoop(() -> readAhead(offers, few), pace::submit, few);
+    int writes =
+        offers.stream().mapToInt(each -> each.part.ops().size() + each.part.settled().size()).sum();
+    boolean few = writes <= FEW_WRITES;
+    // A part that had to wait for its words on the beat would miss it.
+    boolean foresees = few || pace.mayHold(writes);
+    host.offLoop(() -> readAhead(offers, foresees), pace::submit, few);
   }
 
   /** Hands on the part with all its writes, to begin or to wait, unless it is to be turned away. */
@@ -206,7 +208,7 @@ public final class Admissions {
     return obstacle;
   }
 
-  private List<Offer> readAhead(List<Offer> offers, boolean few) {
+  private List<Offer> readAhead(List<Offer> offers, boolean foresees) {
     for (Offer offer : offers) {
       Part part = offer.part;
       if (host.now() - offer.attempt.expiresNanos() >= 0) {
@@ -217,7 +219,7 @@ public final class Admissions {
       }
       offer.deletes.runQueries();
       List<Listing> replaced = offer.stored.readAhead();
-      if (few) {
+      if (foresees) {
         replaced.forEach(listing -> host.parts.placer().foresee(part.group(), listing));
       }
     }

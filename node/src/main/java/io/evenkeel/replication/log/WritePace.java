@@ -87,6 +87,11 @@ final class WritePace {
     searches = count;
   }
 
+  /** Whether an attempt with so many writes would now be held, if they are of bulks. */
+  boolean mayHold(int writes) {
+    return writes < MOST_WRITES && gapNanos() > 0;
+  }
+
   /** Admits the parts of one attempt, now or on the next beat. */
   void submit(List<? extends Ready> parts) {
     loop.requireInLoop();
