@@ -159,6 +159,7 @@ public sealed interface PeerMessage extends Message {
    * @param wantsAnswer whether to report even what was reported before, which may have been lost
    * @param deletes sent until the follower has answered in this epoch, and the last roll call
    * @param covered all other members, who are two or more, have released this position
+   * @param searchable one of them can search this position
    */
   record Append(
       int group,
@@ -178,11 +179,13 @@ public sealed interface PeerMessage extends Message {
       @Since(16) List<DeleteAge> deletes,
       @Since(Trace.LEVEL) @Nullable Sent traces,
       @Since(17) Long covered,
-      @Since(TimedEdits.LEVEL) @Nullable Announcement announcement)
+      @Since(TimedEdits.LEVEL) @Nullable Announcement announcement,
+      @Since(TimedEdits.LEVEL) Long searchable)
       implements GroupMessage {
     public Append {
       deletes = Objects.requireNonNullElse(deletes, List.of());
       covered = Objects.requireNonNullElse(covered, 0L);
+      searchable = Objects.requireNonNullElse(searchable, 0L);
     }
 
     @Override

@@ -42,13 +42,19 @@ public final class TimedEdits {
    *
    * @param known it will show the edits up to here when they are due
    * @param owed it shows those up to here already
+   * @param searchable how far all its indexes have got, if they are ready
    * @param nanos its clock
    * @param yourNanos a time that the leader's clock had passed by then, if it knows one
    * @param noticeNanos how far ahead it would like the leader to promise
    */
   @Since(LEVEL)
   public record Echo(
-      long known, long owed, long nanos, @Nullable Long yourNanos, long noticeNanos) {}
+      long known,
+      long owed,
+      long searchable,
+      long nanos,
+      @Nullable Long yourNanos,
+      long noticeNanos) {}
 
   /**
    * The position up to which a member must show the edits by now.

@@ -78,6 +78,9 @@ public final class Timing {
   /** The same for an index, one step of which can take many seconds on a starved machine. */
   public static final long INDEX_STALL = 30 * SECOND;
 
+  /** How long a write waits for starved indexes, if one member can search it. */
+  public static final long INDEX_PATIENCE = 10 * SECOND;
+
   /** How long a leader may admit a write after the router sent it. */
   public static final long ADMISSION = 2 * SECOND;
 

@@ -28,7 +28,6 @@ class TrailingIndexesTest {
   }
 
   @Test
-  @KnownBug(value = "k20-growth-stalls-writes", failsAt = "the edit, after 20 s")
   void norForTwoAsWhenNewServersStarveTheFounders() {
     rig.put("a", "one");
     rig.run(0.1);
@@ -38,6 +37,29 @@ class TrailingIndexesTest {
 
     assertThat(edit).as("the edit, after 20 s").isDone();
     Rig.written(edit.join());
+    assertThat(SERVERS)
+        .map(server -> rig.await(rig.search(server, "a")))
+        .containsExactly("refused", "refused", "two");
+    assertThat(rig.time(() -> rig.put("a", "three"))).isLessThan(Duration.ofMillis(400));
+  }
+
+  @Test
+  void aNewListingWaitsForAStarvedIndexOnlyOnce() {
+    rig.server(0).index().crawl();
+
+    assertThat(rig.time(() -> rig.put("a", "one"))).isLessThan(Duration.ofSeconds(11));
+    assertThat(rig.time(() -> rig.put("b", "one"))).isLessThan(Duration.ofMillis(400));
+    assertThat(SERVERS).allMatch(server -> rig.canAnswer(server, 0) == (server != 0));
+  }
+
+  @Test
+  @KnownBug(value = "k20-growth-stalls-writes", failsAt = "the first write's wait")
+  void theFirstWriteWaitsForStarvedIndexesNoLongerThanForAFailedServer() {
+    rig.server(0).index().crawl();
+
+    assertThat(rig.time(() -> rig.put("a", "one")))
+        .as("the first write's wait")
+        .isLessThan(Duration.ofSeconds(3));
   }
 
   @ParameterizedTest

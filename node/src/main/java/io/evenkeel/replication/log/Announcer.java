@@ -61,7 +61,7 @@ final class Announcer {
    * @param indexed what all members but one have released
    */
   long advance(long epochStart, long indexed) {
-    if (timetable.timedAfter() == Timetable.NEVER) {
+    if (!timetable.hasBegun()) {
       return Long.MAX_VALUE;
     }
     if (!established) {
@@ -138,7 +138,7 @@ final class Announcer {
 
   /** What to tell a follower now, if edits are timed. */
   @Nullable Announcement announceTo(FollowerLink link) {
-    if (timetable.timedAfter() == Timetable.NEVER) {
+    if (!timetable.hasBegun()) {
       return null;
     }
     if (!established) {

@@ -96,7 +96,7 @@ public final class Follower {
     matched = Math.max(matched, after + entries.size());
     member.witnesses().learn(Math.min(append.committed(), matched));
     member.clearance().clear(Math.min(append.cleared(), matched));
-    member.releases().covered(append.covered());
+    member.releases().covered(append.covered(), append.searchable());
     member.releases().update(log.applied());
     member.apply();
     consider(append.pledge());

@@ -219,7 +219,8 @@ final class FollowerLink {
                 : List.of(),
             entries.isEmpty() ? null : leader.tracesFor(replica, previous.position(), sent),
             leader.releasedWithout(replica),
-            announcement));
+            announcement,
+            leader.searchableWithout(replica)));
   }
 
   void receive(GroupMessage message) {
@@ -258,6 +259,11 @@ final class FollowerLink {
   /** A time on this server's clock after which the follower sent its last echo. */
   @Nullable Long heardNanos() {
     return echo == null ? null : echo.yourNanos();
+  }
+
+  /** How far its indexes had all got when it last reported, if edits are timed. */
+  long indexed() {
+    return echo == null ? IndexProgress.NOT_READY : echo.searchable();
   }
 
   long wantedNoticeNanos() {

@@ -337,10 +337,25 @@ public final class Leader implements Leading {
     return Math.max(0, released);
   }
 
+  /** The furthest that another member can search, if three are in sync and edits are timed. */
+  long searchableWithout(Replica slow) {
+    List<Replica> inSync = member.group().inSync();
+    if (inSync.size() < 3 || !inSync.contains(slow) || !member.timetable().hasBegun()) {
+      return 0;
+    }
+    long furthest = slow.equals(host.self) ? 0 : host.index.searchablePosition(member.id);
+    for (FollowerLink link : needed) {
+      if (!link.replica.equals(slow) && inSync.contains(link.replica)) {
+        furthest = Math.max(furthest, link.indexed());
+      }
+    }
+    return furthest;
+  }
+
   /** What all members have released, or all but one of three or more. */
   private long releasedByMost() {
     long byOthers = releasedWithout(host.self);
-    member.releases().covered(byOthers);
+    member.releases().covered(byOthers, searchableWithout(host.self));
     long byAll = member.releases().released();
     long byMost = byOthers;
     for (FollowerLink link : needed) {

@@ -329,7 +329,7 @@ public final class Member implements GroupLog.Observer {
     if (newEpoch) {
       fence.moved(previous, pledge == null ? null : pledge.joiner(), next);
       witnesses.moved(previous, next);
-      releases.covered(0);
+      releases.covered(0, 0);
       timetable.moved(previous);
       bind(null);
     }

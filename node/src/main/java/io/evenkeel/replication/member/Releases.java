@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
  *
  * <p>An edit waits no longer for one starved index than for a failed server, if the others keep up.
  * Its member then releases what they have, and refuses the group's searches until it has caught up.
+ * After {@link Timing#INDEX_PATIENCE} that goes for any write, and one other member is enough.
  */
 public final class Releases {
   /**
@@ -43,11 +44,17 @@ public final class Releases {
   /** What the other members have released, and so can answer for. */
   private volatile long covered;
 
+  /** What some other member can answer for. */
+  private long elsewhere;
+
   /** The last position that was released only because it was covered. */
   private long excused;
 
   /** Whether the index still lacks that. */
   private boolean behind;
+
+  /** Whether it has held a write up for so long that one other member is enough to cover. */
+  private boolean leavesItToOne;
 
   /** The last edit that was released for its step, while the index lacks it. Otherwise 0. */
   private long passed;
@@ -103,10 +110,14 @@ public final class Releases {
     publish();
   }
 
-  /** Notes that two other members or more, and all that there are, have released the position. */
-  public void covered(long position) {
+  /**
+   * Notes that two other members or more, and all that there are, have released one position, and
+   * that one of them can search another.
+   */
+  public void covered(long position, long searchableByOne) {
     host.loop.requireInLoop();
     covered = position;
+    elsewhere = Math.max(position, searchableByOne);
   }
 
   /** Any thread may ask. */
@@ -163,9 +174,11 @@ public final class Releases {
       held = applied;
       heldSinceNanos = now;
     }
-    long position = Math.min(applied, covered);
     behind = searchable != IndexProgress.NOT_READY && searchable < excused;
-    boolean starved = behind || (!outdating.isEmpty() && now - heldSinceNanos > Timing.LEASE);
+    long heldNanos = now - heldSinceNanos;
+    leavesItToOne = heldNanos > Timing.INDEX_PATIENCE || (leavesItToOne && behind);
+    long position = Math.min(applied, leavesItToOne ? elsewhere : covered);
+    boolean starved = behind || leavesItToOne || (!outdating.isEmpty() && heldNanos > Timing.LEASE);
     if (starved && position > released && host.index.hasRoom(group)) {
       behind = true;
       excused = position;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Timetable {
   /** What {@link #timedAfter} is until a leader has begun to time edits. */
-  public static final long NEVER = Long.MAX_VALUE;
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** Longer than any search waits. */
   private static final long LONG_AGO = 100_000 * Timing.SECOND;
@@ -66,6 +66,10 @@ public final class Timetable {
   /** The position after which edits are timed. {@link Clearance} orders the earlier ones. */
   public long timedAfter() {
     return timedAfter;
+  }
+
+  public boolean hasBegun() {
+    return timedAfter != NEVER;
   }
 
   /** The cut of a search that came at that time. */
@@ -209,7 +213,13 @@ public final class Timetable {
     Long passed = host.neighbours.clockHasPassed(leader);
     return timedAfter == NEVER
         ? null
-        : new Echo(known(), owed(), host.now(), passed, host.notices.wantedOf(leader.server()));
+        : new Echo(
+            known(),
+            owed(),
+            host.index.searchablePosition(log.group()),
+            host.now(),
+            passed,
+            host.notices.wantedOf(leader.server()));
   }
 
   /** Has this member, as the leader, time the edits that it logs from now on. */
