@@ -13,8 +13,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A write that a proxy holds back undoes a later one](k4-write-delayed-before-its-router.md) | No fix is possible |
 | [Rare losses on damaged disks and old maps](k8-rare-losses.md) | Fixed, but for an assumption |
 | [The last seconds' writes are lost unnoticed if all their disks are put back and their routers restart](old-disks-before-the-coordinators-hear.md) | Open |
-| [After a server's restart, a reindex leaves out listings for a delete that came before it](restart-redates-an-earlier-delete.md) | Open |
-| [A delete by query that matches nothing makes a running reindex leave out the rest](unrelated-delete-empties-a-reindex.md) | Open |
 | [The advice for a table with two columns of ids overwrote rows](advised-id-field-overwrites-namesakes.md) | Fixed |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A held-up write undoes later ones if its alias moves twice](alias-moved-twice-undoes-later-writes.md) | Fixed |
@@ -145,6 +143,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A group started again empty, though a server had its listings](replaced-member-not-asked.md) | Fixed |
 | [Parts of a request were dropped or garbled without a word](requests-read-in-part.md) | Fixed |
 | [A bad byte just after a rescue cost hundreds of listings](rescued-listings-sit-in-the-log.md) | Fixed |
+| [After a server's restart, a reindex leaves out listings for a delete that came before it](restart-redates-an-earlier-delete.md) | Fixed |
 | [`snapshot restore` deleted a live index](restore-command-deletes-live-index.md) | Fixed |
 | [A restore left a shared alias on one index, opened it too early, and could not be run again](restore-mishandles-aliases.md) | Fixed |
 | [A restore succeeded with empty indexes](restore-opens-empty-indexes.md) | Fixed |
@@ -189,6 +188,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`DELETE /jobs%20` deleted `jobs`](trailing-space-deletes-an-index.md) | Fixed |
 | [A router that could not confirm its map denied indexes, and used the one that an alias had left](unconfirmed-map.md) | Fixed |
 | [An index whose deletion was undone by old disks restores without its later writes](undeleted-index-has-a-dead-log.md) | Fixed |
+| [A delete by query that matches nothing makes a running reindex leave out the rest](unrelated-delete-empties-a-reindex.md) | Fixed |
 | [An update that was held up in its read undid a later write](update-held-in-its-read-undoes-a-later-write.md) | Fixed |
 | [An upgrade with little spare disk called sound stores damaged](upgrade-calls-sound-stores-damaged.md) | Fixed |
 | [A write that waited for the coordinators outlived the deletion of its index](waited-write-brings-a-deleted-index-back.md) | Fixed |
@@ -204,46 +204,35 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [While a server is away, edits and deletes change no weight](absent-server-freezes-weights.md) | Open |
-| [While a server is away, growth publishes term counts that lack its listings](absent-server-skews-scores.md) | Open |
-| [`search_as_you_type` ranks otherwise than OpenSearch around stop words](as-you-type-ranks-by-false-pairs.md) | Open |
-| [An index template drops the dynamic templates of its components](components-lose-dynamic-templates.md) | Open |
 | [A copy of a cluster that shares its repository can supply a third cluster's restore](copy-supplies-a-third-clusters-restore.md) | Open |
 | [A dump whose ids have a backslash is doubled by its first load after 0.2.0](dump-ids-change-after-upgrade.md) | Open |
 | [A database's text dump loses the quotes around a value](dump-loses-its-quotes.md) | Open |
 | [An XML feed's text is garbled with no warning](feed-text-is-garbled-silently.md) | Open |
-| [Pages by `from` in a point in time can repeat listings](filled-first-page-repeats-after-restarts.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [An XML feed that groups its jobs is loaded as one listing for each group](grouped-feed-loads-its-groups.md) | Open |
 | [HTML in an XML description becomes an object, or is escaped in part](html-in-a-feed-is-misread.md) | Open |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
 | [`load` ignores `dynamic_templates`](load-overrides-dynamic-templates.md) | Open |
-| [After one zone's loss, a router that starts ranks otherwise than one that ran on](new-router-scores-by-survivors.md) | Open |
 | [A workbook's time past midnight is loaded as a date in 1900](night-shift-ends-in-1900.md) | Open |
 | [An index from before 0.3.0 misses plurals under `jobs` until it is redefined](old-index-misses-plurals.md) | Open |
 | [One odd job turns an XML object into markup in all listings](one-job-turns-objects-into-markup.md) | Open |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
-| [A pattern of field names passes over range fields](patterns-pass-over-ranges.md) | Open |
 | [A moment is restored with an old mapping if only late servers dated the change](paused-server-misdates-a-change.md) | Partly fixed |
-| [The phrase suggester shows a filler and doubles a word](phrase-suggestions-repeat-words.md) | Open |
 | [Which XML element gets a field's name depends on the order of the listings](prefixed-fields-swap-names.md) | Open |
-| [A field that first comes during a redefinition ignores the new dynamic templates](redefinition-maps-by-the-old-templates.md) | Open |
-| [Under a scope with `now`, a listing whose dates are renewed leaves a scroll](renewed-listing-leaves-a-scroll-under-now.md) | Open |
-| [After a restart of the servers, a router that missed a purge keeps the counts from before it](router-declines-true-counts-for-good.md) | Open |
-| [A search's script sees each of a listing's booleans once](scripts-see-each-boolean-once.md) | Open |
-| [The `search` command leaves out `search_as_you_type` fields](search-command-skips-type-ahead.md) | Open |
 | [After most servers had died, scores came from the survivor's listings alone](survivor-publishes-partial-counts.md) | Partly fixed |
 | [A workbook's row of totals, or a banner, is stored as a listing](totals-row-loads-as-a-listing.md) | Open |
-| [Under `jobs`, typing "men" finds managers and no mentor](typing-men-finds-managers.md) | Open |
 | [Formulas that were never calculated are loaded as 0](uncalculated-formulas-load-as-zero.md) | Open |
 | [A workbook's postcodes, telephone numbers and references lose digits](workbook-codes-lose-their-zeros.md) | Open |
 | [A workbook's error cell is known only by its spelling](workbook-errors-go-by-spelling.md) | Open |
 | [An XML export of a database loads its other tables as listings](xml-dump-loads-other-tables.md) | Open |
+| [While a server is away, edits and deletes change no weight](absent-server-freezes-weights.md) | Fixed |
+| [While a server is away, growth publishes term counts that lack its listings](absent-server-skews-scores.md) | Fixed |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
 | [A search for similar jobs through a filtered alias found none](alias-filter-reaches-too-far.md) | Fixed |
 | [A restore put an alias on an index and its replacement](alias-on-both-at-a-moment.md) | Fixed |
 | [Five small faults of aliases and tasks](aliases-and-tasks-small-cases.md) | Fixed |
 | [Searches under custom analysis differed from OpenSearch's](analysis-differs-from-opensearch.md) | Fixed |
+| [`search_as_you_type` ranks otherwise than OpenSearch around stop words](as-you-type-ranks-by-false-pairs.md) | Fixed |
 | [Small differences around aliases and URL parameters](boards-small-differences.md) | Fixed |
 | [A boost of 0 on a function_score changed its matches](boost-and-min-score.md) | Fixed |
 | [Two additions to one id in a bulk were applied in the opposite order](bulk-additions-run-out-of-order.md) | Fixed |
@@ -255,6 +244,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A collapsed page with inner hits came short under edits](collapse-page-short-under-edits.md) | Fixed |
 | [A collapsed page kept the gaps of an outage that had ended, and named no server](collapsed-page-keeps-an-outages-gaps.md) | Fixed |
 | [A completion context's `path` worked only for a plain keyword](completion-context-by-path.md) | Fixed |
+| [An index template drops the dynamic templates of its components](components-lose-dynamic-templates.md) | Fixed |
 | [The pages of a `composite` facet looped, or skipped buckets](composite-pages-loop.md) | Fixed |
 | [A cursor by score ended early at a new field, if its query weighed no term](constant-score-cursor-outlives-a-new-field.md) | Fixed |
 | [A copy of a cluster supplied the original's moments](copy-supplies-moments.md) | Fixed |
@@ -279,6 +269,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Facets showed an older version than the hits, and than the client's own edit](facets-show-older-versions.md) | Fixed |
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
 | [A few servers could confirm a router's old map](few-servers-confirm-an-old-map.md) | Fixed |
+| [Pages by `from` in a point in time can repeat listings](filled-first-page-repeats-after-restarts.md) | Fixed |
 | [A client that kept the first scroll id got one page for ever](first-scroll-id-never-ends.md) | Fixed |
 | [Edits that were folded together took their versions out of order](folded-edits-out-of-order.md) | Fixed |
 | [A moment whose definitions were forgotten got later ones](forgotten-definitions-are-guessed.md) | Fixed |
@@ -296,6 +287,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A hybrid search's `post_filter` narrowed its facets](hybrid-post-filter-narrows-facets.md) | Fixed |
 | [A range ignored `include_lower` after `gt`](include-lower-is-ignored.md) | Fixed |
 | [A collapsed search showed one version of a listing and counted another](inner-hits-disagree-with-facets.md) | Fixed |
+| [A leader took a joiner's word that an edit could be shown](joiner-taken-as-a-witness.md) | Fixed |
 | [knn gave too few hits, and hybrid gave wrong scores and repeated listings](k11-preliminary-search-is-another-view.md) | Fixed |
 | [A collapsed page lacked the newest employer that its own facet counted](k14-collapsed-page-lacks-an-employer.md) | Fixed |
 | [Under edits, knn showed the farthest listing among the nearest](knn-keeps-a-listing-that-moved-away.md) | Fixed |
@@ -331,6 +323,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Scores changed with no write while listings moved](moves-change-scores.md) | Fixed |
 | [A negated word on unmapped fields dropped every listing](negation-on-an-unmapped-field.md) | Fixed |
 | [A new field made a point in time end early, or repeat listings](new-field-cuts-a-point-in-time-short.md) | Fixed |
+| [After one zone's loss, a router that starts ranks otherwise than one that ran on](new-router-scores-by-survivors.md) | Fixed |
 | [Three odd values were misread](odd-values-in-new-spellings.md) | Fixed |
 | [A backup from before the upgrade brought back a deleted index](old-backup-revives-deleted-index.md) | Fixed |
 | [An old map denies an index, and acknowledges a deletion that does not hold](old-map-answers-for-indexes.md) | Fixed |
@@ -342,8 +335,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Pages with titles of their own were loaded as one listing each](pages-with-titles-load-as-listings.md) | Fixed |
 | [Pages of two indexes skipped listings if unmapped_type was not the other's type](paging-with-another-unmapped-type.md) | Fixed |
 | [`load` read a pair of ids as a decimal](pairs-of-ids-become-decimals.md) | Fixed |
+| [A pattern of field names passes over range fields](patterns-pass-over-ranges.md) | Fixed |
 | [A router that was paused through a restore of the map kept a map of its own for good](paused-router-forks-its-map.md) | Fixed |
 | [A paused router counted by an old filter, and refused a valid sort](paused-router-uses-old-definition.md) | Fixed |
+| [The phrase suggester shows a filler and doubles a word](phrase-suggestions-repeat-words.md) | Fixed |
 | [Under `jobs`, some plurals did not find their singulars](plurals-miss-under-jobs.md) | Fixed |
 | [A point in time that was paged by from skipped a listing after a delete](point-in-time-by-from-skips.md) | Fixed |
 | [With a post_filter, a point in time's facets counted newer listings and lost edited ones](point-in-time-facets-miscount.md) | Fixed |
@@ -352,18 +347,21 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
 | [A range facet put listings in the wrong bucket](range-facet-bounds-differ.md) | Fixed |
 | [A range facet counted a missing float below its bound](range-facet-misplaces-missing-float.md) | Fixed |
+| [Ranges and templated points differed from OpenSearch at their edges](ranges-and-points-differ-at-the-edges.md) | Fixed |
 | [Combinations of search options gave wrong answers](ranking-combinations.md) | Fixed |
 | [The `term` suggester took rare words for misspellings](rare-words-are-corrected.md) | Fixed |
 | [A very rare word weighed too little, so its listing could miss the first place](rare-words-weigh-too-little.md) | Fixed |
 | [On Kubernetes, empty disks founded a second cluster while the tickets lasted](read-only-tickets-found-twice.md) | Fixed |
 | [`_redefine` built nothing for a filter that was listed in one string](redefine-skips-listed-filter.md) | Fixed |
 | [A redefinition succeeded, and stored listings still lacked fields](redefinition-leaves-fields-unindexed.md) | Fixed |
+| [A field that first comes during a redefinition ignores the new dynamic templates](redefinition-maps-by-the-old-templates.md) | Fixed |
 | [A redefinition widened a scroll in order of id](redefinition-widens-a-scroll.md) | Fixed |
 | [A write's `refresh` covered only its own group](refresh-covers-one-group.md) | Fixed |
 | [A reindex copied listings that its query excluded](reindex-copies-what-its-query-excludes.md) | Fixed |
 | [A feed without ids was doubled after an upgrade](reload-after-upgrade-duplicates.md) | Fixed |
 | [A reload doubled a feed after a field's type had changed](reload-doubles-after-a-type-changes.md) | Fixed |
 | [A reload doubled a listing once its namesakes were deleted](reload-doubles-after-deletes.md) | Fixed |
+| [Under a scope with `now`, a listing whose dates are renewed leaves a scroll](renewed-listing-leaves-a-scroll-under-now.md) | Fixed |
 | [A lone member resigned to an older disk, and undid writes that gets had shown](resigning-drops-shown-writes.md) | Fixed |
 | [A restore put an alias on an index and on its replacement, or failed on its filter](restore-gives-wrong-aliases.md) | Fixed |
 | [A restore made a read-only alias writable](restore-makes-read-only-alias-writable.md) | Fixed |
@@ -371,6 +369,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A replaced server that returned put stale and deleted listings into scores](returned-server-skews-scores.md) | Fixed |
 | [A paused server gave a moment an old mapping and old aliases](returning-server-revives-an-old-definition.md) | Fixed |
 | [A score that had lost its last digit got other weights](rounded-cursor-gets-other-weights.md) | Fixed |
+| [After a restart of the servers, a router that missed a purge keeps the counts from before it](router-declines-true-counts-for-good.md) | Fixed |
 | [After a return to old disks, a router showed lost versions in place of new edits](router-shows-hits-of-a-lost-history.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A scoped user could block another's ids, and learn of hidden fields and listings](scope-gaps-in-ids-and-sources.md) | Fixed |
@@ -380,11 +379,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
 | [Some scripts gave other results than OpenSearch's](script-results-differ.md) | Fixed |
 | [A script took a listing at version 0 for a new one](script-took-version-zero-for-no-listing.md) | Fixed |
+| [A search's script sees each of a listing's booleans once](scripts-see-each-boolean-once.md) | Fixed |
 | [A scroll that began after a power cut lacked listings](scroll-after-a-power-cut-lacks-listings.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
 | [A sorted scroll dropped or doubled edited listings](scroll-drops-edited-listings.md) | Fixed |
 | [One page of a scroll shows a listing twice](scroll-page-shows-a-listing-twice.md) | Fixed |
 | [A scroll with a facet and a suggester ended after one page](scroll-with-suggest-ends-after-a-page.md) | Fixed |
+| [The `search` command leaves out `search_as_you_type` fields](search-command-skips-type-ahead.md) | Fixed |
 | [A search that met an index's deletion stalled, and failed if it then met a second](search-fails-at-alias-switch.md) | Fixed |
 | [A search showed a hit whose new field its query excludes](search-shows-excluded-listing.md) | Fixed |
 | [A second dead machine set a wrong clock free](second-dead-machine-frees-a-wrong-clock.md) | Fixed |
@@ -403,6 +404,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
 | [Two machines forgot that their clocks had disagreed](two-clocks-forgotten-in-an-outage.md) | Fixed |
 | [Two running copies of a cluster took each other's log](two-copies-share-a-log.md) | Fixed |
+| [Under `jobs`, typing "men" finds managers and no mentor](typing-men-finds-managers.md) | Fixed |
 | [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
 | [A log from before there were branches was mixed with a later history](unlabelled-log-mixes-histories.md) | Fixed |
@@ -438,7 +440,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Servers could not restart while another program kept their disk full](k24-full-disk-keeps-servers-down.md) | Partly fixed |
 | [A message of over 128 MiB was dropped by its sender](large-message-is-dropped.md) | Partly fixed |
-| [After an outage during growth, the empty new server counts as full](outage-ends-a-filling-early.md) | Open |
 | [An index takes no writes if the coordinators fail while it is being deleted](seal-outlasts-the-coordinators.md) | Open |
 | [Reading absent ids ended a router during an upgrade](absent-ids-kill-a-router-in-an-upgrade.md) | Fixed |
 | [One alias request ended every server and router, at every start](alias-ends-the-cluster.md) | Fixed |
@@ -507,6 +508,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One closed search index stopped every write of a cluster](one-closed-index-stops-the-cluster.md) | Fixed |
 | [One cut link made a green cluster refuse writes](one-cut-link-refuses-writes.md) | Fixed |
 | [One search could run every server out of heap](one-search-kills-servers.md) | Fixed |
+| [After an outage during growth, the empty new server counts as full](outage-ends-a-filling-early.md) | Fixed |
 | [One cut link stopped the writes of a group of two for as long as it lasted](pair-link-cut-refuses-for-good.md) | Fixed |
 | [One search stopped a router's other searches for minutes](percentiles-freeze-the-router.md) | Fixed |
 | [One search of phrases ended every server](phrases-fill-the-heap.md) | Fixed |
@@ -564,30 +566,32 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Balance slows or refuses valid writes](balance-refuses-valid-writes.md) | Open |
-| [A draining server takes the writes that the others have no room for](draining-server-takes-the-crowded-word.md) | Open |
-| [Edits crowd a word onto a draining server](edits-crowd-a-draining-server.md) | Open |
 | [A large cluster's first load crawls](first-load-crawls.md) | Partly fixed |
-| [One full disk among four servers keeps the other three moving listings](full-disk-starts-endless-moves.md) | Open |
-| [On 25 to 50 servers, a returning server waits 10 to 15 s to join though every word is level](readmission-waits-for-filling-above-24-servers.md) | Open |
 | [A redefinition refused single writes, and switched at 1.45x](redefinition-refuses-writes-and-ends-uneven.md) | Partly fixed |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Fixed, but for one standstill that was not shown again |
 | [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | Partly fixed |
 | [A word whose listings are in too few groups stays above 1.3x](word-of-one-group.md) | Open |
-| [Health stays yellow after a server was late, on a level cluster at rest](yellow-for-good-after-a-late-server.md) | Open |
 | [The balance report counted too few listings just after a rebuild](balance-undercounts-after-a-loss.md) | Fixed |
+| [A drain starts at a level moment between moves](drain-starts-between-moves.md) | Fixed |
+| [A draining server takes the writes that the others have no room for](draining-server-takes-the-crowded-word.md) | Fixed |
+| [Edits crowd a word onto a draining server](edits-crowd-a-draining-server.md) | Fixed |
 | [Health stopped naming a word while a server still had its higher cap](excused-word-loses-its-name-early.md) | Fixed |
+| [One full disk among four servers keeps the other three moving listings](full-disk-starts-endless-moves.md) | Fixed |
 | [The start of a drain puts a word above 1.3x while health is green](green-above-limit-at-a-drain.md) | Fixed |
 | [Health is green with a word above 1.3x after a lost server is replaced](green-after-loss-above-limit.md) | Fixed |
 | [Newly listed words passed for a load, which took the deletes' credit](listing-words-looks-like-a-load.md) | Fixed |
 | [A word added to one server's listings went above 1.3x](lopsided-word-above-limit.md) | Fixed |
 | [Deleting many near-copies could stall on small servers](near-copy-deletes-stall.md) | Fixed |
 | [A recount left out the words of nested fields](nested-words-uncounted.md) | Fixed |
+| [Listings of one group that share many rare words are refused on green](rare-words-of-one-group-refuse-writes.md) | Fixed |
+| [On 25 to 50 servers, a returning server waits 10 to 15 s to join though every word is level](readmission-waits-for-filling-above-24-servers.md) | Fixed |
 | [A listing whose id was once deleted skipped the two-choice rule](relisted-ids-skip-placement.md) | Fixed |
 | [A replaced root gave high caps to a server that had just started](replaced-root-gives-caps.md) | Fixed |
 | [A trending word was dropped from the steered list every minute](riser-is-dropped.md) | Fixed |
 | [Writes waited for seconds when servers joined a tiny index](tiny-index-growth-holds-writes.md) | Fixed |
 | [Edits crawl if their word can only just be levelled](uneven-edits-crawl.md) | Fixed |
 | [A word that a redefinition makes is above 1.3x just after the switch](unlevel-after-a-redefinition.md) | Fixed |
+| [Health stays yellow after a server was late, on a level cluster at rest](yellow-for-good-after-a-late-server.md) | Fixed |
 
 ## Tests
 
@@ -606,12 +610,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [OpenSearch's own mapping of a `search_as_you_type` field is refused](as-you-type-mapping-is-refused.md) | Open |
 | [The container files and the unit did not fit their platforms](container-files-miss-their-platforms.md) | Fixed, but never run there |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
-| [A server that was drained while frozen joins again](drain-of-an-absent-server-is-forgotten.md) | Open |
-| [The high-level client cannot open a point in time](high-level-client-opens-no-pit.md) | Open |
-| [opensearch-java cannot read `GET /_nodes/stats`](java-client-cannot-read-node-stats.md) | Open |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Partly fixed |
 | [Some moments of a repository's outage are refused](moments-among-scanned-writes.md) | Partly fixed |
@@ -621,11 +621,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`pg_dump`'s SQL is loaded as one listing for each line](pg-dump-loads-its-sql.md) | Open |
 | [Paging by score can end in a 404 before its `keep_alive`](point-in-time-outlives-its-counts.md) | Open |
 | [Racing writes get 429s if each opens a TLS connection to a busy router](racing-puts-on-new-tls-connections.md) | Open |
-| [A refused listing changes the mapping if a dynamic template maps its object](refused-listing-changes-the-mapping.md) | Open |
 | [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
 | [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
 | [An XML element with attributes is text in one file and an object in the next](xml-field-changes-with-the-file.md) | Open |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
+| [OpenSearch's own mapping of a `search_as_you_type` field is refused](as-you-type-mapping-is-refused.md) | Fixed |
 | [The audit log had a task end with a 200 as it started](audit-ends-task-at-its-start.md) | Fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [`bench` used connections as the router closed them](bench-meets-closed-connections.md) | Fixed |
@@ -652,6 +652,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Writes that outran the indexes made searches partial](deletes-make-searches-partial.md) | Fixed |
 | [A deleted index's log was never closed](deletion-races-the-last-round.md) | Fixed |
 | [A drain beside a dead machine was accepted, and never ended](drain-beside-a-dead-machine-never-ends.md) | Fixed |
+| [A server that was drained while frozen joins again](drain-of-an-absent-server-is-forgotten.md) | Fixed |
 | [An earlier reindex stopped a later one](earlier-reindex-stops-a-later-one.md) | Fixed |
 | [An outcome that changed nothing was not judged, and left no stamps](earlier-write-follows-a-404.md) | Fixed |
 | [A change to an index during a failover gave writes a 500](elasticdump-restore-drops-listings.md) | Fixed |
@@ -669,9 +670,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Health was green while a server was dead](green-with-a-dead-server.md) | Fixed |
 | [A cluster that grew in trios gave each server a neighbour too many](growth-widens-trios.md) | Fixed |
 | [With `--placement hash` a drain never ends](hash-placement-never-drains.md) | Fixed |
+| [The high-level client cannot open a point in time](high-level-client-opens-no-pit.md) | Fixed |
 | [Only counts went round cut links](hits-do-not-go-round-cut-links.md) | Fixed |
 | [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Fixed |
 | [An idle router's write was refused for a request that had ended before it began](idle-router-gets-false-429.md) | Fixed |
+| [opensearch-java cannot read `GET /_nodes/stats`](java-client-cannot-read-node-stats.md) | Fixed |
 | [The official Java client threw on a finished redefinition's task](java-client-cannot-read-redefinition.md) | Fixed |
 | [Cold small servers are slow](k21-cold-small-servers.md) | Fixed |
 | [Writes to one busy id get 429s on starved cores](k22-busy-id-on-small-cores.md) | Fixed |
@@ -732,6 +735,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Searches were told that too many were waiting while servers indexed their listings again](rebuild-is-called-an-overload.md) | Fixed |
 | [`GET /_recovery` gave a 404 while any index was being deleted](recoveries-fail-on-a-deleted-index.md) | Fixed |
 | [While one index was rebuilt, the others refused writes by query](refresh-waits-for-another-index.md) | Fixed |
+| [A refused listing changes the mapping if a dynamic template maps its object](refused-listing-changes-the-mapping.md) | Fixed |
 | [An update that was refused stopped a delete by query](refused-update-stops-delete-by-query.md) | Fixed |
 | [A router's rehearsal had a lone client's search shed](rehearsal-sheds-a-lone-search.md) | Fixed |
 | [The rule of bounds took a request for another in two places](reindex-ends-at-its-own-clients-write.md) | Fixed |
