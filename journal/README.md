@@ -24,7 +24,7 @@ These twenty decisions explain today's design. The sections below list every pag
 | 11 | [The router makes a plan that needs nothing from a server](self-contained-plans.md), from [its own counts of terms](rare-terms.md) | A search is parsed once, and no score depends on where a listing is. |
 | 12 | [The kernel is the index](kernel-as-index.md) | A server's CPU for each search decides the cluster's size. |
 | 13 | [A search reads one base and one delta](one-base-and-one-delta.md) | Each further segment had a fixed cost. |
-| 14 | [A share's owner shows an edit first](covers-and-versions.md), or [gives way to its cover](giving-way.md) | No search goes back in time, and a cover need not wait for the group's slowest index. |
+| 14 | [An edit takes effect at an announced moment](timed-edits.md) | No search goes back in time, and any member answers without asking another. |
 | 15 | [An overdue request races a second attempt](lateness.md) | One rule serves for a frozen server, a slow one and a lost message. |
 | 16 | [Servers give routers credit](admission-by-credit.md) | Routers' own limits added up to far more than the servers could answer. |
 | 17 | [Routers relay, on one tick](routers-as-relays.md) | Servers that relayed set the whole cluster's peak. |
@@ -49,7 +49,8 @@ These twenty decisions explain today's design. The sections below list every pag
 - [The promise in a first load, and while a server fills](bulk-load-and-filling.md)
 - [Making fills and rebuilds cheap, and making them wait](yielding.md)
 - [Copies first, one budget, and ownerless tombstones](rebuilding.md)
-- [A returning server is levelled before it joins](readmission.md)
+- [A returning server is levelled before it serves](readmission.md)
+- [Which servers count in the balance](who-counts.md)
 - [A word is excused only with proof](excuses-need-proof.md)
 
 ## Writes and failures
@@ -106,6 +107,8 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Confirming hits cheaply](confirming-hits.md)
 - [Covers, and showing the version that was searched](covers-and-versions.md)
 - [Owners give way to their covers](giving-way.md)
+- [Hiding an edit that is already indexed](hiding-edits.md)
+- [Timed edits on 48 machines](timed-edits-on-48-machines.md)
 - [Finding wrong answers, and the `jobs` analyzer](matching-opensearch.md)
 - [Highlighting](highlighting.md)
 - [Nested objects](nested-objects.md)

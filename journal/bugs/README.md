@@ -621,6 +621,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`pg_dump`'s SQL is loaded as one listing for each line](pg-dump-loads-its-sql.md) | Open |
 | [Paging by score can end in a 404 before its `keep_alive`](point-in-time-outlives-its-counts.md) | Open |
 | [Racing writes get 429s if each opens a TLS connection to a busy router](racing-puts-on-new-tls-connections.md) | Open |
+| [Updates that race for one field get 429s](racing-updates-are-refused.md) | Open |
 | [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
 | [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
 | [An XML element with attributes is text in one file and an object in the next](xml-field-changes-with-the-file.md) | Open |

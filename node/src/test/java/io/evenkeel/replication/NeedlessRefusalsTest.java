@@ -44,6 +44,17 @@ class NeedlessRefusalsTest {
   }
 
   @Test
+  @KnownBug(value = "racing-updates-are-refused", failsAt = REPLY)
+  void anUpdateGoesBeforeALaterOneOfItsField() {
+    written(other(rig.update("a", "{\"pay\":2}", "{'pay': 2}", now(rig.otherRouter))));
+    WriteResult reply = rig.write(rig.update("a", "{\"pay\":1}", "{'pay': 1}", slow));
+
+    assertThat(rig.get("a")).isEqualTo("{\"pay\":2}");
+    assertThat(Rig.status(reply)).isIn(200, 429);
+    assertThat(reply).as(REPLY).isInstanceOf(WriteResult.Written.class);
+  }
+
+  @Test
   void oneThatWasPassedJustBeforeAFailoverIsSuperseded() {
     written(other(rig.op("a", "later").arrived(now(rig.otherRouter))));
     rig.losePower(rig.leader());
