@@ -83,13 +83,12 @@ final class Announcer {
   }
 
   /**
-   * The shorter of the followers' wishes, so that one slow follower does not slow the writes. An
-   * edit that has waited long can wait a little longer, which spares renewals.
+   * The longest that a follower wants. An edit that has waited long gets more, to spare renewals.
    */
   private long notice() {
-    long wanted = leader.needed().isEmpty() ? 0 : Timing.LONGEST_NOTICE;
+    long wanted = 0;
     for (FollowerLink link : leader.needed()) {
-      wanted = Math.min(wanted, link.wantedNoticeNanos());
+      wanted = Math.max(wanted, link.wantedNoticeNanos());
     }
     Logged oldest = wanted == 0 ? null : overwrites.firstAfter(lastStep());
     long waited = oldest == null ? 0 : host.now() - oldest.nanos();
