@@ -98,6 +98,18 @@ class WritePaceTest {
   }
 
   @Test
+  void theRestOfAPartWaitsForNoSecondBeat() {
+    become(0.1, 1_000);
+    feed(10);
+    var loggedInPieces = range(0, 60).mapToObj(n -> rig.op("reluctant-" + n, "text"));
+
+    var bulk = sendBulk(rig.router, loggedInPieces.toArray(WriteOp[]::new));
+    feed(9);
+
+    assertThat(bulk).isDone();
+  }
+
+  @Test
   void aClientThatAwaitsEachBulkIsSeldomHeld() {
     become(0.1, 1_000);
 

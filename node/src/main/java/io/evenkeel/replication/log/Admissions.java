@@ -130,13 +130,14 @@ public final class Admissions {
                 : leader.lastWrites.answer(sent, dates));
         continue;
       }
+      boolean waited = kept.hasSeen(sent);
       Obstacle obstacle =
           leader == null
               ? Obstacle.NOT_LEADER
               : take(
                   leader,
                   sent,
-                  part -> offers.add(new Offer(from, attempt, sending, part, leader)),
+                  part -> offers.add(new Offer(from, attempt, sending, part, leader, waited)),
                   part -> queue(from, attempt.withoutParts(), sending, part, leader));
       if (obstacle != null) {
         verdicts.add(new Verdict.Declined(sent.request(), obstacle));
@@ -162,7 +163,7 @@ public final class Admissions {
         leader.workload,
         part,
         kept.waitsSince(part, host.now()),
-        () -> begin(List.of(new Offer(from, attempt, sending, part, leader))),
+        () -> begin(List.of(new Offer(from, attempt, sending, part, leader, /* waited= */ true))),
         why -> declineSoon(asker, new Verdict.Declined(part.request(), why)));
   }
 
@@ -420,6 +421,7 @@ public final class Admissions {
     private final ActiveParts workload;
     private final ActiveParts.Job job;
     private final long progressBefore = progress();
+    private final boolean waited;
     private boolean lackedRoom;
     private final Leader leader;
     private boolean logged;
@@ -427,7 +429,14 @@ public final class Admissions {
     /** When its part was first held or tried, on that leader's clock. */
     private long cameAt = Long.MAX_VALUE;
 
-    Offer(Address from, WriteAttempt attempt, Sent sending, Part part, Leader leader) {
+    Offer(
+        Address from,
+        WriteAttempt attempt,
+        Sent sending,
+        Part part,
+        Leader leader,
+        boolean waited) {
+      this.waited = waited;
       this.from = from;
       this.attempt = attempt.withoutParts();
       this.sending = sending;
@@ -454,8 +463,8 @@ public final class Admissions {
     }
 
     @Override
-    public boolean isAwaited() {
-      return leader.queue.cameAt(part, Long.MAX_VALUE) != Long.MAX_VALUE;
+    public boolean hasWaited() {
+      return waited;
     }
 
     /** Or it would seem to overtake the attempts that are sent while it waits. */

@@ -74,6 +74,11 @@ final class KeptWrites {
     }
   }
 
+  /** Whether the part's first write has come before, in this part or an earlier one. */
+  boolean hasSeen(Part part) {
+    return part.numbers().length > 0 && find(keyOf(part, 0)) != null;
+  }
+
   /** When the part came, or its request last had a write logged here. */
   long waitsSince(Part part, long nowNanos) {
     return part.numbers().length == 0 ? nowNanos : progressNanos(keyOf(part, 0), nowNanos);

@@ -36,6 +36,11 @@ final class WritePace {
 
   private static final double LEAST_SEARCHES_PER_SECOND = 100;
 
+  /**
+   * Writes that have waited at their router for a busy id count as a bulk only if they are more.
+   */
+  private static final int SMALL_PART_WRITES = 32;
+
   // So much is worth a beat of its own, so a load is not held back.
   private static final int MOST_WRITES = 64;
   private static final long MOST_BYTES = 512 << 10;
@@ -50,8 +55,8 @@ final class WritePace {
   interface Ready {
     Part part();
 
-    /** Whether others wait for it. */
-    boolean isAwaited();
+    /** Whether it has already waited here, or been tried. No write waits for two beats. */
+    boolean hasWaited();
 
     /** Hears that it is to wait for the beat. */
     void held();
@@ -114,7 +119,8 @@ final class WritePace {
   }
 
   private static boolean mayWait(Ready each) {
-    return each.part().bulk() && !each.part().ops().isEmpty() && !each.isAwaited();
+    int writes = each.part().ops().size();
+    return each.part().bulk() && writes > 0 && writes <= SMALL_PART_WRITES && !each.hasWaited();
   }
 
   private boolean isFull() {
