@@ -45,7 +45,7 @@ public final class TimedEdits {
    * @param searchable how far all its indexes have got, if they are ready
    * @param nanos its clock
    * @param yourNanos a time that the leader's clock had passed by then, if it knows one
-   * @param noticeNanos how far ahead it would like the leader to promise
+   * @param noticeNanos how far ahead it would like the leader to promise, if it is being searched
    */
   @Since(LEVEL)
   public record Echo(
@@ -54,7 +54,7 @@ public final class TimedEdits {
       long searchable,
       long nanos,
       @Nullable Long yourNanos,
-      long noticeNanos) {}
+      @Nullable Long noticeNanos) {}
 
   /**
    * The position up to which a member must show the edits by now.

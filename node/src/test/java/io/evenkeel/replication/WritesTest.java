@@ -307,9 +307,16 @@ class WritesTest {
     written(rig.await(write));
   }
 
-  @Test
-  void aSlowIndexGetsNobodyEvictedAndLaterWritesAreRefusedAsOverload() {
-    rig.server(1).index().crawl();
+  /** Where edits are timed, a write waits that long only for an index that has no room. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowIndexGetsNobodyEvictedAndLaterWritesAreRefusedAsOverload(boolean timed) {
+    Rig rig = timed ? this.rig : Rig.untimed();
+    if (timed) {
+      rig.server(1).index().fillUp();
+    } else {
+      rig.server(1).index().crawl();
+    }
     var first = rig.send(rig.op("a", "one"));
     rig.run(4);
 
@@ -322,9 +329,22 @@ class WritesTest {
 
   @Test
   void anIndexThatHasStoppedTakesItsServerOut() {
-    rig.server(rig.leader()).index().stall(true);
+    Rig untimed = Rig.untimed();
+    untimed.server(untimed.leader()).index().stall(true);
 
-    assertThat(rig.put("a", "one").copies()).isEqualTo(2);
+    assertThat(untimed.put("a", "one").copies()).isEqualTo(2);
+  }
+
+  @Test
+  void soItDoesThoughTheWriteNoLongerWaitsForThat() {
+    int stopped = rig.leader();
+    rig.server(stopped).index().stall(true);
+    Duration waited = rig.time(() -> rig.put("a", "one"));
+    assertThat(rig.canAnswer(stopped, 0)).isFalse();
+    rig.world.runFor(Duration.ofSeconds(35).minus(waited));
+
+    assertThat(rig.group().inSyncServers()).doesNotContain(stopped);
+    assertThat(rig.put("b", "one").copies()).isEqualTo(2);
   }
 
   @Test

@@ -1,11 +1,14 @@
 package io.evenkeel.replication.log;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.evenkeel.replication.TimedEdits;
 import io.evenkeel.replication.TimedEdits.Announcement;
 import io.evenkeel.replication.TimedEdits.Echo;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.Notices;
 import io.evenkeel.replication.member.Timetable;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.Overwrites;
@@ -20,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * and the next step is due when the last promise ends.
  */
 final class Announcer {
+  private static final long SHORTEST_NOTICE = 2 * Timing.MILLI;
+  private static final long LONGEST_USUAL_NOTICE = 100 * Timing.MILLI;
+  private static final int STEPS_AVERAGED = 4;
+
   private final Leader leader;
   private final Member member;
   private final Host host;
@@ -30,6 +37,12 @@ final class Announcer {
   private boolean established;
 
   private long promisedNanos;
+
+  /** How long edits have lately been in the log before their steps. */
+  private long usualWaitNanos;
+
+  private long steppedNanos;
+
   private Loop.@Nullable Timer timer;
   private long timerNanos;
 
@@ -40,6 +53,7 @@ final class Announcer {
     timetable = member.timetable();
     overwrites = member.log().overwrites();
     promisedNanos = host.now();
+    steppedNanos = promisedNanos;
   }
 
   void beginEpoch() {
@@ -83,16 +97,25 @@ final class Announcer {
   }
 
   /**
-   * The longest that a follower wants. An edit that has waited long gets more, to spare renewals.
+   * None without searches. Otherwise it is the longest that a follower wants, and enough to last
+   * until a usual edit has its step, or one that has waited long, so that few promises are renewed.
    */
   private long notice() {
-    long wanted = 0;
+    long wanted = -1;
     for (FollowerLink link : leader.needed()) {
-      wanted = Math.max(wanted, link.wantedNoticeNanos());
+      wanted = Math.max(wanted, requireNonNullElse(link.wantedNoticeNanos(), -1L));
     }
-    Logged oldest = wanted == 0 ? null : overwrites.firstAfter(lastStep());
+    if (wanted < 0) {
+      return 0;
+    }
+    Logged oldest = overwrites.firstAfter(lastStep());
     long waited = oldest == null ? 0 : host.now() - oldest.nanos();
-    return Math.clamp(waited / 2, wanted, Timing.LONGEST_NOTICE);
+    long lasting = Math.max(Math.min(usualWait() * 3 / 2, LONGEST_USUAL_NOTICE), waited / 2);
+    return Math.clamp(Math.max(wanted, lasting), SHORTEST_NOTICE, Timing.LONGEST_NOTICE);
+  }
+
+  private long usualWait() {
+    return Notices.faded(usualWaitNanos, host.now() - steppedNanos);
   }
 
   private long lastStep() {
@@ -103,6 +126,11 @@ final class Announcer {
     long position = Math.max(overwrites.last(lastStep(), indexed, _ -> true), timetable.owed());
     if (position > lastStep()) {
       long now = host.now();
+      Logged edit = overwrites.firstAfter(position - 1);
+      long usual = usualWait();
+      long waited = edit == null ? usual : Math.min(now - edit.nanos(), LONGEST_USUAL_NOTICE);
+      usualWaitNanos = usual + (waited - usual) / STEPS_AVERAGED;
+      steppedNanos = now;
       timetable.step(position, promisedNanos - now > 0 ? promisedNanos : now);
       member.releases().update(member.log().applied());
     }

@@ -266,8 +266,10 @@ final class FollowerLink {
     return echo == null ? IndexProgress.NOT_READY : echo.searchable();
   }
 
-  long wantedNoticeNanos() {
-    return echo == null ? 0 : Notices.faded(echo.noticeNanos(), host.now() - echoedNanos);
+  /** Null unless it is being searched. */
+  @Nullable Long wantedNoticeNanos() {
+    Long wanted = echo == null ? null : echo.noticeNanos();
+    return wanted == null ? null : Notices.faded(wanted, host.now() - echoedNanos);
   }
 
   /** Whether it has been sent a step, and not echoed it. */

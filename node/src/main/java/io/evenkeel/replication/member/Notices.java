@@ -4,6 +4,7 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Clock;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far ahead this server would like each leader to promise. A long notice delays writes, and one
@@ -16,10 +17,11 @@ public final class Notices {
   /** A server that has had no search for this long wants none. */
   private static final long UNSEARCHED = Timing.SECOND;
 
-  /** A doubt that is settled this soon is not worth more than {@link #SHORT_NOTICE}. */
+  /** A doubt that is settled this soon is not worth slower writes. */
   private static final long BRIEF_DOUBT = 2 * Timing.MILLI;
 
-  private static final long SHORT_NOTICE = 8 * Timing.MILLI;
+  /** The most that a doubt's length adds, beside the half. */
+  private static final long MOST_ADDED = 8 * Timing.MILLI;
 
   private record Wish(long nanos, long sinceNanos) {}
 
@@ -40,23 +42,26 @@ public final class Notices {
     searchedNanos = nanos;
   }
 
-  long wantedOf(int leader) {
-    long now = clock.nowNanos();
-    Wish wish = now - searchedNanos < UNSEARCHED ? wishes.get(leader) : null;
-    return wish == null ? 0 : faded(wish.nanos, now - wish.sinceNanos);
+  /** Null if it wants none at all. */
+  @Nullable Long wantedOf(int leader) {
+    return clock.nowNanos() - searchedNanos < UNSEARCHED ? wishOf(leader) : null;
+  }
+
+  private long wishOf(int leader) {
+    Wish wish = wishes.get(leader);
+    return wish == null ? 0 : faded(wish.nanos, clock.nowNanos() - wish.sinceNanos);
   }
 
   /** What is left of a wish of that age. */
   public static long faded(long nanos, long ageNanos) {
-    long left = nanos == 0 ? 0 : (long) (nanos * Math.pow(0.5, ageNanos / HALF_LIFE));
-    return left < Timing.MILLI ? 0 : left;
+    return nanos == 0 ? 0 : (long) (nanos * Math.pow(0.5, ageNanos / HALF_LIFE));
   }
 
   /** Notes that a search was in doubt for so long, when the leader gave that notice. */
   void doubted(int leader, long noticeNanos, long waitedNanos) {
-    long longer = noticeNanos * 3 / 2 + Math.clamp(waitedNanos, BRIEF_DOUBT, SHORT_NOTICE);
-    long wish = Math.min(longer, waitedNanos < BRIEF_DOUBT ? SHORT_NOTICE : Timing.LONGEST_NOTICE);
-    if (wish > wantedOf(leader)) {
+    long longer = noticeNanos * 3 / 2 + Math.min(waitedNanos, MOST_ADDED);
+    long wish = Math.min(longer, Timing.LONGEST_NOTICE);
+    if (waitedNanos >= BRIEF_DOUBT && wish > wishOf(leader)) {
       wishes.put(leader, new Wish(wish, clock.nowNanos()));
     }
   }

@@ -176,7 +176,8 @@ public final class Releases {
     }
     behind = searchable != IndexProgress.NOT_READY && searchable < excused;
     long heldNanos = now - heldSinceNanos;
-    leavesItToOne = heldNanos > Timing.INDEX_PATIENCE || (leavesItToOne && behind);
+    leavesItToOne =
+        (heldNanos > Timing.INDEX_PATIENCE && timetable.hasBegun()) || (leavesItToOne && behind);
     long position = Math.min(applied, leavesItToOne ? elsewhere : covered);
     boolean starved = behind || leavesItToOne || (!outdating.isEmpty() && heldNanos > Timing.LEASE);
     if (starved && position > released && host.index.hasRoom(group)) {
