@@ -40,3 +40,43 @@ Insisting gives the leader something to doubt as well. Each echo carries what it
 - **That a step always excuses the third index.** The step at the start of an epoch waits for no index. After a split, all three members released an edit that no index had. A member is now excused only for what the other two have released.
 - **That it was enough to tell the others what they owe.** A leader that insisted and then froze left followers that owed an edit and did not know it to be due, so their gets waited. The due time now goes with it.
 - **That a leader need doubt only edits without a step.** One that is cut off can make a step for an edit that its followers have already shown. So it doubts all that it would leave out. This was found on paper.
+
+## The notice
+
+It affects only speed: a long one delays each acknowledgement, and a short one leaves searches in doubt. Settings were switched on a running cluster, in turns.
+
+The first table is of the nine slow servers, on a host where the old rules gave a p50 of 159 to 215 ms. Cells are the median and range of three steps of 10 s, in ms. Doubts are for each server, of about 115 frames a second.
+
+| The notice | p50 | p99 | Write p99 | Doubts a second |
+|---|---|---|---|--:|
+| None, so that followers poll | 156 (146 to 163) | 300 (295 to 314) | 1,787 (1,719 to 4,338) | 182 |
+| At most 100 ms | 82 (78 to 85) | 177 (177 to 192) | 1,888 (1,815 to 1,967) | 58 |
+| The shorter of the followers' wishes | 70 (70 to 72) | 189 (179 to 217) | 2,689 (2,077 to 4,559) | 31 |
+| The same, renewed twice as often | 66 (60 to 77) | 154 (146 to 181) | 3,006 (2,636 to 3,088) | 30 |
+| The longer of their wishes | 63 (60 to 67) | 160 (142 to 165) | 3,250 (2,681 to 3,385) | 19 |
+| No waits, which is unsafe | 52 (51 to 54) | 123 (112 to 123) | 2,554 (2,540 to 3,451) | |
+
+So the promises are the whole gain, and doubt is all that is left of the waits. Searches waited for an index less than once a second.
+Writes pay for it. Those servers hold 5,000 listings each, so most parts of a bulk wait for balance and are logged in several rounds, and each round waits for its step.
+
+On [48 machines](timed-edits-on-48-machines.md), no setting moved p50 or p99 by more than two steps differ. The counters did move. They are for each server, over two steps of 20 s.
+
+| The notice | Its mean, ms | A part's acknowledgement, ms | Doubts a second | Renewals a second | Servers' cores busy |
+|---|--:|--:|--:|--:|---|
+| The shorter wish | 29 | 69 | 13 | 235 | 57, 59 |
+| The longer wish | 36 | 72 | 5.5 | 150 | 57, 59 |
+| At least 150 ms | 150 | 163 | 0.3 | 3 | 53, 53 |
+
+Renewals cost about 0.7 ms of CPU for each write, but 150 ms took write p99 past 1 s. So the leader takes the longer wish, and at least 1.5 times what an edit lately waits for its step, which is about 70 ms there.
+
+At first a wish jumped to what the last lapse would have needed, and halved every 2 s. One hiccup then slowed a calm cluster's writes for ten seconds, and a lone edit took 19 to 22 ms just after the slow steps, with nobody searching.
+Now it grows by half for each doubt, and a server that is not being searched wants none.
+
+## What it does not help
+
+- **A mass delete.** Deleting 40,000 of 150,000 listings beside 500 searches a second, the median second's p99 was 105 ms against 139, and the worst 246 against 258. The delete took 28 s against 24.
+  On full cores, deleting 90,000, it was 508 against 397 ms, and 2% of searches were refused against none. Each is one run on a shared machine, before the notice's last changes.
+- **Growth.** It [bounds the stall](bugs/k20-growth-stalls-writes.md), and does not end it.
+- **The size of the source.** The old rules must stay while feature level 17 is spoken, and for the edits of a group that has stopped whole.
+
+The prototype's stall of 10 s, in which a delete got a 429 after a restart, was not traced.
