@@ -88,3 +88,5 @@ This makes no search quicker, and no word level sooner. The gains are the third 
 `verify` lets a returning server excuse the cluster for 15 s, the old limit, and then judges every look. The cost is that neighbours cover for as long as a server that lacks many listings needs to get them.
 
 Leaders of 0.3.0 know only the old way. It stays while the level is 17, so that an upgrade keeps the promise as before, and can go with that level.
+
+A server stays marked as filling for some seconds after it has taken over. Deletes that hollowed it then could make it look far short again, which suspended the promise. A leader now judges that once for each return (`WatcherTest.deletesThatHollowAServerAfterItsReturnDoNotSuspendThePromise`).

@@ -45,6 +45,9 @@ final class Watcher {
   private final Runnable onPromised;
   private final Set<Integer> seenFull = new HashSet<>();
 
+  /** Those of them that have filled again since they were away, though they are still marked. */
+  private final Set<Integer> refilled = new HashSet<>();
+
   private final Loads loads;
   private final Map<Integer, Update> latest = new HashMap<>();
 
@@ -130,8 +133,8 @@ final class Watcher {
         != (watch.healthy()
             && !outOfPatience
             && watchedFilling(watch).noneMatch(this::wouldRefuseClaims)
-            && isNearlyFull(watch)
-            && !isCrowdedByFilling(watch))) {
+            && (refilled.containsAll(watch.filling())
+                || (isNearlyFull(watch) && !isCrowdedByFilling(watch))))) {
       promised = !promised;
       if (promised) {
         LOG.info("Writes are held to the promise of balance");
@@ -140,6 +143,14 @@ final class Watcher {
         LOG.info("No write waits for balance now: a server is away, filling or counting its words");
       }
     }
+    if (!watch.healthy()) {
+      refilled.clear();
+    } else if (promised) {
+      watchedFilling(watch)
+          .filter(id -> seenFull.contains(id) && listingsOn(id) != null)
+          .forEach(refilled::add);
+    }
+    refilled.retainAll(watch.filling());
     loads.watch(watch.watched(), watch.roles(), watch.sharing(), promised);
   }
 

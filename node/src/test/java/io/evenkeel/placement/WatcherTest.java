@@ -64,6 +64,21 @@ class WatcherTest {
   }
 
   @Test
+  void deletesThatHollowAServerAfterItsReturnDoNotSuspendThePromise() {
+    watch(true);
+    watch(false, 2);
+    report(1_000, 1_000, 980);
+    watch(true, 2);
+
+    report(1_000, 1_000, 800);
+    assertThat(loads.binds(0)).isTrue();
+
+    watch(false, 2);
+    watch(true, 2);
+    assertThat(loads.binds(0)).isFalse();
+  }
+
+  @Test
   void writesWaitForABriefRecountButNotForALongOne() {
     watch(true);
     watcher.receive(new Update(2, null, Map.of(), true));
