@@ -116,16 +116,22 @@ class ReindexBesideDeletesTest {
   }
 
   private static void reindexBesideADeleteOf(int count) {
-    reindexBeside(words -> purge(words, count), ReindexBesideDeletesTest::assertAllAreCopied);
+    reindexBeside(10, words -> purge(words, count), ReindexBesideDeletesTest::assertAllAreCopied);
   }
 
+  /** It is slow enough to outlast restarts. */
   private static void reindexBeside(Consumer<Words> other, Consumer<Supplier<Answer>> check) {
+    reindexBeside(1, other, check);
+  }
+
+  private static void reindexBeside(
+      int perSecond, Consumer<Words> other, Consumer<Supplier<Answer>> check) {
     Words.play(
         3,
         3,
         words -> {
           prepare(words);
-          Supplier<Answer> reindex = reindex(words, 0, 1);
+          Supplier<Answer> reindex = reindex(words, 0, perSecond);
           words.run().pass(2);
           other.accept(words);
 
