@@ -30,13 +30,14 @@ The figures are p50 and p99 in ms, from a prototype on nine servers that each ra
 | What does safety need of the index? | That it can hide every edit | Only that it says what it shows | A rebuilt or split index has no notes, and a mass delete has too many. Such an answer is held, and [nothing else changes](hiding-edits.md). |
 | How are the 2 s kept for a member that is passed over? | A second deadline, with a doubt of its own | It still releases the entry, once it knows the step | The old debt then covers it. A write waits for that member's loop, which it has just done for the sync, and not for its index. |
 | What if no step comes? | Reads wait for the failover | A member insists, and waits 0.5 s | With the coordinators down there is no failover. Exports and rebuilt indexes cannot give an older version. |
-| What does a get give? | The edit, when it is due | The version before it | See below. |
+| What does a get give? | The edit, when it is due | The same, but the version before it if no step comes soon | See below. |
 
 Insisting gives the leader something to doubt as well. Each echo carries what its follower owes and a reading of the leader's clock, so it is as good as a poll, and a leader under writes never polls.
 
 ## Wrong guesses
 
 - **That gets could simply wait.** With insisting, a get behind a frozen member took 0.6 s, where `FailoverTest` allows 100 ms. So a get reads the replaced version, which the store already kept for searches' hits. It now keeps tombstones too.
+- **That a get could then always give the older version.** [Updates starved](bugs/update-starves-beside-a-feed.md), since each was built on a version that was already replaced.
 - **That a step always excuses the third index.** The step at the start of an epoch waits for no index. After a split, all three members released an edit that no index had. A member is now excused only for what the other two have released.
 - **That it was enough to tell the others what they owe.** A leader that insisted and then froze left followers that owed an edit and did not know it to be due, so their gets waited. The due time now goes with it.
 - **That a leader need doubt only edits without a step.** One that is cut off can make a step for an edit that its followers have already shown. So it doubts all that it would leave out. This was found on paper.

@@ -614,6 +614,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Partly fixed |
+| [The last of two members holds a search for over half a second](last-of-a-pair-holds-a-search.md) | Partly fixed |
 | [Some moments of a repository's outage are refused](moments-among-scanned-writes.md) | Partly fixed |
 | [A write got a 429 because its group's leader changed while it waited](new-leader-refuses-late-writes.md) | Partly fixed |
 | [After a start on old disks, the newest disks are red too](newest-disks-stay-red.md) | Open |
@@ -806,6 +807,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`up --secure` failed once the user `admin` was removed](up-needs-the-first-admin.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
 | [`up` failed after three minutes because of a stuck word](up-waits-for-a-stuck-word.md) | Fixed |
+| [An update starves beside another client's writes of its listing](update-starves-beside-a-feed.md) | Fixed |
 | [`bin/try-upgrade` counted searches of a stopped router as failures](upgrade-failures-are-the-stopped-router.md) | Fixed |
 | [`verify` stopped checking superseded writes after one lost reply](verify-excuses-after-a-lost-reply.md) | Fixed |
 | [A fault just after a scroll or point in time opened could end it](view-is-lost-as-it-opens.md) | Fixed |

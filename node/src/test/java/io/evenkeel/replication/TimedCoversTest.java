@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,10 +59,8 @@ class TimedCoversTest extends CoversTest {
         .isLessThan(Duration.ofMillis(5));
   }
 
-  /** Neither has shown the edit, which needs both indexes. */
-  @Test
-  @Override
-  void oneOfAPairCoversForTheOtherWithoutOutwaitingItsLease() {
+  /** At first neither has shown the edit, which needs both indexes. */
+  private Duration longestSearchByOneOfAPair() {
     String id = rig.putAt(first, "one");
     rig.kill(second);
     rig.run(15);
@@ -72,9 +71,30 @@ class TimedCoversTest extends CoversTest {
     assertThat(rig.search(leader, id)).isCompletedWithValue("one");
 
     rig.run(0.5);
-    assertThat(rig.time(() -> assertThat(search(leader, id)).isEqualTo("two")))
-        .isLessThan(Duration.ofNanos(Timing.PAIR_LEASE / 2));
+    Duration took = rig.time(() -> assertThat(search(leader, id)).isEqualTo("two"));
     assertThat(search(first, id)).isEqualTo("refused");
+    return took;
+  }
+
+  @Test
+  @Override
+  void oneOfAPairCoversForTheOtherWithoutOutwaitingItsLease() {
+    assertThat(longestSearchByOneOfAPair()).isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
+  @KnownBug(value = "last-of-a-pair-holds-a-search", failsAt = "the search's wait")
+  void soDoesItsFollower() {
+    String id = rig.putAt(first, "one");
+    rig.kill(second);
+    rig.run(15);
+    rig.server(leader).index().stall(false);
+    edit(id);
+    rig.server(leader).node().pause();
+
+    assertThat(rig.time(() -> assertThat(search(first, id)).isEqualTo("two")))
+        .as("the search's wait")
+        .isLessThan(Duration.ofMillis(100));
   }
 
   @Test

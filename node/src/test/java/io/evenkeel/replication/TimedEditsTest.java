@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.replication.PeerMessage.AskCommit;
@@ -71,6 +72,18 @@ class TimedEditsTest {
     rig.server((quick + 1) % 3).index().resume();
     Rig.written(rig.await(delete));
     assertThat(SERVERS).map(server -> search(server, id)).containsOnly("absent", "refused");
+  }
+
+  /** Or whoever reads a busy listing and writes it back would always be a version behind. */
+  @Test
+  void aGetWaitsForACommittedEditThatIsSoonDue() {
+    rig.put("a", "one");
+    rig.lengthenNotice();
+    var edit = rig.send(rig.op("a", "two"));
+    rig.until(() -> requireNonNull(rig.stored(leader, "a")).version() == 2);
+    assertThat(edit).isNotDone();
+
+    assertThat(rig.get(rig.otherRouter, "a")).isEqualTo("two");
   }
 
   @Test

@@ -257,7 +257,7 @@ public final class Clearance {
                 .whenCompleteAsync((reply, _) -> answered(peer, reply), host.loop);
       }
       // The peer knows that the set is a pair, so it takes nobody else's word.
-      if (silent.size() == 1 && inSync.size() == 2 && member.hasAppliedThisEpoch()) {
+      if (member.isPaired()) {
         outwaitTheSilent();
       }
     }

@@ -26,18 +26,31 @@ public final class DueWaits {
   /** How long an edit that this member's index has may go without a step. */
   private static final long GRACE = 100 * Timing.MILLI;
 
+  /** How long a read that has an older version to give waits to learn the due time. */
+  private static final long SOON = 200 * Timing.MILLI;
+
+  /** Who waits. */
+  public enum Reader {
+    /** It has nothing else to give. */
+    READ,
+    /** It has other shares to answer, so it does not wait while the member is cut off. */
+    SEARCH,
+    /** It has the version before the edit, so nobody insists for it. */
+    READ_WITH_OLDER
+  }
+
   private static final class Waiter {
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
     final long position;
-    final boolean searching;
+    final Reader reader;
     final long sinceNanos;
 
     /** When this member's index was last seen to lack the position. */
     long lackedNanos;
 
-    Waiter(long position, boolean searching, long nowNanos) {
+    Waiter(long position, Reader reader, long nowNanos) {
       this.position = position;
-      this.searching = searching;
+      this.reader = reader;
       sinceNanos = nowNanos;
       lackedNanos = nowNanos;
     }
@@ -64,12 +77,12 @@ public final class DueWaits {
   }
 
   /** Completes with whether the committed position came due in time. */
-  public CompletableFuture<Boolean> await(long position, boolean searching) {
+  public CompletableFuture<Boolean> await(long position, Reader reader) {
     host.loop.requireInLoop();
     if (position <= timetable.mayShow()) {
       return ShareGuard.YES;
     }
-    var waiter = new Waiter(position, searching, host.now());
+    var waiter = new Waiter(position, reader, host.now());
     waiters.add(waiter);
     if (!looksSoon) {
       looksSoon = true;
@@ -84,6 +97,12 @@ public final class DueWaits {
     long due = timetable.mayShow();
     end(waiter -> waiter.position <= due, true);
     end(waiter -> !member.answersFrom(log) || now - waiter.sinceNanos > Timing.LONGEST_HOLD, false);
+    end(
+        waiter ->
+            waiter.reader == Reader.READ_WITH_OLDER
+                && now - waiter.sinceNanos >= SOON
+                && timetable.mayShowIn(waiter.position) == null,
+        false);
     long searchable = member.indexed();
     long pause = PAUSE;
     long overdue = 0;
@@ -91,12 +110,15 @@ public final class DueWaits {
       Long dueIn = timetable.mayShowIn(waiter.position);
       if (dueIn != null) {
         pause = Math.min(pause, dueIn);
-      } else if (waiter.position > searchable) {
+        continue;
+      } else if (waiter.position > searchable || waiter.reader == Reader.READ_WITH_OLDER) {
         waiter.lackedNanos = now;
-      } else if (waiter.searching && cutOff) {
+        continue;
+      } else if (waiter.reader == Reader.SEARCH && cutOff) {
         waiter.done.complete(false); // It stays, so that the member goes on insisting.
       }
-      if (dueIn == null && now - waiter.lackedNanos >= GRACE) {
+      long grace = member.isPaired() && waiter.position <= timetable.owed() ? 0 : GRACE;
+      if (now - waiter.lackedNanos >= grace) {
         overdue = Math.max(overdue, waiter.position);
       }
     }
@@ -133,11 +155,7 @@ public final class DueWaits {
     insisting = true;
     CompletableFuture<Boolean> told = member.witnesses().tell(timetable.owedUpTo(position));
     // The peer knows that the set is a pair, so it takes nobody else's word.
-    boolean paired =
-        member.peers().size() == 1
-            && member.group().inSync().size() == 2
-            && member.hasAppliedThisEpoch();
-    if (paired) {
+    if (member.isPaired()) {
       insisted(position, true, Timing.UNANNOUNCED);
     } else {
       var _ = told.thenAccept(heard -> insisted(position, heard, Timing.UNANNOUNCED));

@@ -217,6 +217,11 @@ public final class Member implements GroupLog.Observer {
         && log.last().position() < commit.position();
   }
 
+  /** Whether it has one peer, and that one knows it. */
+  boolean isPaired() {
+    return peers.size() == 1 && group.inSync().size() == 2 && hasAppliedThisEpoch();
+  }
+
   public boolean unsound() {
     return unsound;
   }

@@ -50,7 +50,7 @@ public record Standing(
   public CompletableFuture<Boolean> awaitShown(long position) {
     return ShareGuard.both(
         clearance.await(Math.min(position, timetable.timedAfter())),
-        dueWaits.await(position, /* searching= */ false));
+        dueWaits.await(position, DueWaits.Reader.READ));
   }
 
   /** Whether what was read under an earlier standing can be shown, now that the read is over. */

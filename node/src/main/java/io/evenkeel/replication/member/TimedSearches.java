@@ -79,6 +79,9 @@ public final class TimedSearches {
         var _ =
             settled.thenRun(() -> timetable.doubted(member.group().leader(), host.now() - nanos));
         var _ = polls.heardSince(standing.epoch(), nanos).thenAcceptAsync(this::polled, host.loop);
+        if (member.isPaired()) {
+          host.loop.schedule(Duration.ofNanos(Timing.UNHEARD), this::showIfIndexed);
+        }
       }
     }
 
@@ -87,6 +90,13 @@ public final class TimedSearches {
         settled.complete(true);
       } else if (!settled.isDone()) {
         timetable.afterNextChange(this::look);
+      }
+    }
+
+    /** Nobody else can answer for a pair, and nobody can cover, so it is not waited for long. */
+    private void showIfIndexed() {
+      if (doubted(standing, share, nanos) <= share.searchable(member)) {
+        polled(false);
       }
     }
 

@@ -6,6 +6,7 @@ import io.evenkeel.replication.ClientMessage.ReadReply;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Wanted;
 import io.evenkeel.replication.cache.ServerCache;
+import io.evenkeel.replication.member.DueWaits;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Standing;
 import io.evenkeel.runtime.Address;
@@ -37,10 +38,24 @@ import org.slf4j.LoggerFactory;
 final class IdReads {
   private static final Logger LOG = LoggerFactory.getLogger(IdReads.class);
 
-  /** What was read, and the position that must be cleared before it is shown. */
-  private record Held(ReadResult finding, Standing standing, long position) {
+  /**
+   * What was read, and the position that must be cleared before it is shown.
+   *
+   * @param older what to give instead unless that is soon due, if there is anything
+   */
+  private record Held(ReadResult finding, Standing standing, long position, @Nullable Held older) {
+    boolean isDue() {
+      return position == 0 || standing.timetable().isDue(position);
+    }
+
     CompletableFuture<ReadResult> await() {
-      return standing.awaitShown(position).thenApply(ok -> ok ? finding : ReadResult.UNCONFIRMED);
+      if (older == null) {
+        return standing.awaitShown(position).thenApply(ok -> ok ? finding : ReadResult.UNCONFIRMED);
+      }
+      return standing
+          .dueWaits()
+          .await(position, DueWaits.Reader.READ_WITH_OLDER)
+          .thenCompose(due -> (due ? new Held(finding, standing, position, null) : older).await());
     }
   }
 
@@ -130,22 +145,29 @@ final class IdReads {
     GroupLog.Earlier earlier = log.beforeEditsAfter(cut, request.indexId(), hash, id);
     if (!settled && before.doubts(id, committed)) {
       return poll == null ? doubt(group, doubted) : ReadResult.UNCONFIRMED;
-    } else if (earlier != null && (promised || settled)) {
-      listing = earlier.listing();
-      asOf = earlier.position();
-    } else if (earlier != null && poll == null) {
+    } else if (earlier != null && !promised && poll == null) {
       return doubt(group, doubted);
     }
     if (!before.witnesses().mayShow(hash) || !reads.confirmed(group, before)) {
       return ReadResult.UNCONFIRMED;
     }
-    ReadResult finding = resultOf(listing);
-    long awaited = log.overwrites().awaited(request.indexId(), hash, id, asOf);
-    if (awaited == 0 || before.timetable().isDue(awaited)) {
-      return finding;
+    Held older =
+        earlier != null && (promised || settled)
+            ? hold(before, id, earlier.listing(), earlier.position(), null)
+            : null;
+    // While the leader is heard, its step will come, and the newest is what a writer can build on.
+    Held found = older == null || promised ? hold(before, id, listing, asOf, older) : older;
+    if (found.isDue()) {
+      return found.finding;
     }
-    held.put(place, new Held(finding, before, awaited));
+    held.put(place, found);
     return null;
+  }
+
+  private Held hold(
+      Standing standing, String id, @Nullable Listing listing, long asOf, @Nullable Held older) {
+    long awaited = standing.log().overwrites().awaited(request.indexId(), Hashes.of(id), id, asOf);
+    return new Held(resultOf(listing), standing, awaited, older);
   }
 
   private static @Nullable ReadResult doubt(int group, Set<Integer> doubted) {

@@ -4,6 +4,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.AwaitCheckpoint;
 import io.evenkeel.replication.ClientMessage.Searchable;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.member.DueWaits;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.Standing;
@@ -63,7 +64,7 @@ public final class Refreshes {
         shown.add(
             standing
                 .dueWaits()
-                .await(lastTimedEdit(standing), /* searching= */ false)
+                .await(lastTimedEdit(standing), DueWaits.Reader.READ)
                 .thenAccept(
                     due -> {
                       if (due) {

@@ -2,6 +2,7 @@ package io.evenkeel.replication.reads;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.replication.ShareGuard;
+import io.evenkeel.replication.member.DueWaits;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.SearchedShare;
@@ -72,7 +73,7 @@ final class SearchPass implements ShareGuard.Pass {
     }
     Long dueIn = copy.timetable().mayShowIn(position);
     if (dueIn == null) {
-      return host.onLoop(() -> copy.dueWaits().await(position, /* searching= */ true));
+      return host.onLoop(() -> copy.dueWaits().await(position, DueWaits.Reader.SEARCH));
     }
     long nanos = host.now() + dueIn;
     dueNanos = nanos - dueNanos > 0 ? nanos : dueNanos;
