@@ -59,6 +59,10 @@ final class FanOutRig {
 
   final Topology topology;
   int covers;
+
+  /** The true time before which the answers to the requests that come now may not be shown. */
+  long dueNanos;
+
   CoverCost coverCost = CoverCost.USUAL;
 
   /** What every server answers as its aggregations. */
@@ -111,7 +115,13 @@ final class FanOutRig {
 
             @Override
             public Pass pass(long index, ClusterMap asOf) {
+              long due = dueNanos;
               return new Pass() {
+                @Override
+                public long earlyNanos() {
+                  return Math.max(0, due - world.nowNanos());
+                }
+
                 @Override
                 public CompletableFuture<Boolean> confirm(int group, int owner) {
                   return confirmations.getOrDefault(id, YES);

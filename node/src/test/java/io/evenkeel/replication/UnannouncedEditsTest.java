@@ -131,7 +131,7 @@ class UnannouncedEditsTest {
 
     rig.world.filter(
         (from, _, message) ->
-            from.equals(rig.address(second)) && Rig.carries(message, AskCommit.class)
+            (from.equals(rig.address(second)) && Rig.carries(message, AskCommit.class))
                 || (from.equals(rig.address(leader)) && message instanceof PeerMessage.Append));
     var search = rig.search(second, id);
     changeGroup(second, List.of(leader, first, second));
