@@ -626,6 +626,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
 | [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
 | [An XML element with attributes is text in one file and an object in the next](xml-field-changes-with-the-file.md) | Open |
+| [A power cut just after a failover stops writes for 10 s more](acknowledged-before-the-epoch-is-recorded.md) | Fixed |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
 | [OpenSearch's own mapping of a `search_as_you_type` field is refused](as-you-type-mapping-is-refused.md) | Fixed |
 | [The audit log had a task end with a 200 as it started](audit-ends-task-at-its-start.md) | Fixed |

@@ -465,7 +465,9 @@ public final class Leader implements Leading {
       // Before the router hears, so that the followers can show these edits if this server dies.
       needed.forEach(FollowerLink::inform);
     }
-    while (!waiters.isEmpty()
+    // Applying its first entry records that the epoch commits, which spares a recovery the fence.
+    while (member.hasAppliedThisEpoch()
+        && !waiters.isEmpty()
         && waiters.getFirst().end.position() <= released
         && waiters.getFirst().rollCall <= answered) {
       Waiter waiter = waiters.removeFirst();
