@@ -71,6 +71,8 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Compressing sources](source-compression.md)
 - [Knowing that a process has died](exit-notices.md)
 - [What a write costs](write-cost.md)
+- [What a steady write costs the store and the index](steady-write-cost.md)
+- [The messages of a steady write](steady-write-messages.md)
 - [When a write is acknowledged](acknowledging-writes.md)
 - [Leases, and evicting without storms](leases-and-eviction.md)
 - [Reading an id whose write is in flight](reading-writes-in-flight.md)

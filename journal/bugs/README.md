@@ -624,6 +624,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Racing writes get 429s if each opens a TLS connection to a busy router](racing-puts-on-new-tls-connections.md) | Open |
 | [Updates that race for one field get 429s](racing-updates-are-refused.md) | Open |
 | [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
+| [An update starves beside another client's writes of its listing](update-starves-beside-a-feed.md) | Partly fixed |
 | [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
 | [An XML element with attributes is text in one file and an object in the next](xml-field-changes-with-the-file.md) | Open |
 | [A power cut just after a failover stops writes for 10 s more](acknowledged-before-the-epoch-is-recorded.md) | Fixed |
@@ -808,7 +809,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`up --secure` failed once the user `admin` was removed](up-needs-the-first-admin.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
 | [`up` failed after three minutes because of a stuck word](up-waits-for-a-stuck-word.md) | Fixed |
-| [An update starves beside another client's writes of its listing](update-starves-beside-a-feed.md) | Fixed |
 | [`bin/try-upgrade` counted searches of a stopped router as failures](upgrade-failures-are-the-stopped-router.md) | Fixed |
 | [`verify` stopped checking superseded writes after one lost reply](verify-excuses-after-a-lost-reply.md) | Fixed |
 | [A fault just after a scroll or point in time opened could end it](view-is-lost-as-it-opens.md) | Fixed |

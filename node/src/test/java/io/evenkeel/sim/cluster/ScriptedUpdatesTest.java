@@ -1,10 +1,12 @@
 package io.evenkeel.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +56,24 @@ class ScriptedUpdatesTest {
           assertThat(stored.at("/_source/n").asLong())
               .isBetween((long) acknowledged.size(), acknowledged.size() + unknown)
               .isEqualTo(stored.path("_version").asLong() - 1);
+        });
+  }
+
+  @Test
+  @KnownBug(value = "update-starves-beside-a-feed", failsAt = "the update's status")
+  void anUpdateGetsItsTurnAmongItsRoutersWritesOfTheListing() {
+    play(
+        () -> {
+          Supplier<Answer> update = null;
+          for (int n = 0; n < 500; n++) {
+            send(0, "PUT /ads/_doc/1 {'n': %d, 'code': 0}".formatted(n));
+            run.world.runFor(Duration.ofMillis(3));
+            update = n == 10 ? send(0, "POST /ads/_update/1 {'doc': {'code': 0}}") : update;
+          }
+
+          assertThat(requireNonNull(update).get().status())
+              .as("the update's status")
+              .isEqualTo(200);
         });
   }
 
