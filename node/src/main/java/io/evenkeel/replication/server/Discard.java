@@ -46,8 +46,9 @@ final class Discard {
     Group group = member.group();
     boolean confirmed = confirmedEpoch == group.epoch();
     confirmedEpoch = 0;
+    // Full servers set off new epochs, and one that waited anew for each would be given up on.
     if (group.involves(host.self.server())
-        || group.epoch() != seenEpoch
+        || (group.epoch() != seenEpoch && !host.store.space().isFull())
         || group.members().stream().filter(id -> host.map.serves(id, group)).count() < 2
         || !group.members().stream().map(host.map::server).allMatch(ServerInfo::live)) {
       seenEpoch = group.epoch();
