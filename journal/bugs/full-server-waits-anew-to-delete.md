@@ -1,6 +1,9 @@
 # A full server kept its handed-over copies through every new epoch
 
-**Status:** fixed. **Kind:** availability. **Found by:** `FullServersTest`, once another change had shifted its timing.
+Status: fixed
+Kind: availability
+
+**Found by** `FullServersTest`, once another change had shifted its timing.
 
 **How it showed.** Three full servers were joined by a fourth. Four minutes later, one of them was a member of every group, full again and out of sync, so nearly all groups had two copies.
 
