@@ -85,8 +85,12 @@ The mark is the version of the join, so a late command cannot end a later return
 A neighbour that is filling does not cover. Otherwise the first server to be ready after a whole restart would answer for all.
 
 This makes no search quicker, and no word level sooner. The gains are the third copy, which is back as soon as the index is, and that a server answers for its shares only when the promise holds.
-`verify` lets a returning server excuse the cluster for 15 s, the old limit, and then judges every look. The cost is that neighbours cover for as long as a server that lacks many listings needs to get them.
+`verify` lets a server that is covered in all its groups excuse the cluster for 15 s, the old limit, and then judges every look. The cost is that neighbours cover for as long as a server that lacks many listings needs to get them.
 
 Leaders of 0.3.0 know only the old way. It stays while the level is 17, so that an upgrade keeps the promise as before, and can go with that level.
 
 A server stays marked as filling for some seconds after it has taken over. Deletes that hollowed it then could make it look far short again, which suspended the promise. A leader now judges that once for each return (`WatcherTest.deletesThatHollowAServerAfterItsReturnDoNotSuspendThePromise`).
+
+`bin/try-upgrade` from this build to itself ran twice, on four cores at a load average of 100 to 230, where writes stalled for up to 46 s. Both exited with 3.
+The first, before that change, had 11 of 223 healthy looks above 1.3x, some after a takeover. Its logs were not kept, so whether that or a late server caused them is not known.
+The second had one of 201, at 1.35x. That server was still covered, and took over after 18 s. Its other eight returns took 1.1 to 11 s. A quiet machine has not been tried.

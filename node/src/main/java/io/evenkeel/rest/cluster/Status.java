@@ -148,6 +148,7 @@ public record Status(
             .put("state", row.state())
             .put("filling", server.fillsNow())
             .put("returning", server.isReturning())
+            .put("covered", row.covered())
             .put("retired", row.retired())
             .put("address", server.address().toString())
             .put("groups", row.groups())

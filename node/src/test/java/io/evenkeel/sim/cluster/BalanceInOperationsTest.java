@@ -198,6 +198,8 @@ class BalanceInOperationsTest {
           assertThat(words.ratio("cook", words.servers())).isGreaterThan(PROMISE);
           assertThat(words.ask("GET /_cluster/health").path("problems").toString())
               .contains("Returning: " + away);
+          assertThat(words.ask("GET /_evenkeel/status").findValuesAsText("covered"))
+              .containsOnlyOnce("true");
 
           words.awaitTakeover(List.of(away));
           assertThat(words.ratio("cook", words.servers())).isLessThanOrEqualTo(PROMISE);

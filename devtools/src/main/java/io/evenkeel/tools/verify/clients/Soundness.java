@@ -7,9 +7,9 @@ import java.util.Set;
 
 /**
  * Decides when the promise of balance is due: all nodes are up and in sync, no new server is
- * filling, and none leaves its shares to its neighbours. It goes by those facts, as a cluster could
- * excuse itself by turning yellow. For the same reason a returning server excuses it only for a
- * time.
+ * filling, and none leaves all its shares to its neighbours. It goes by those facts, as a cluster
+ * could excuse itself by turning yellow. For the same reason a returning server excuses it only for
+ * a time.
  */
 final class Soundness {
   private static final long LONGEST_RETURN_MICROS = 15_000_000;
@@ -35,7 +35,7 @@ final class Soundness {
             && status.at("/groups/whole").asInt() == groups
             && servers.stream().noneMatch(Soundness::isMissed)
             && allVote(status);
-    boolean returning = servers.stream().anyMatch(each -> each.path("returning").asBoolean());
+    boolean returning = servers.stream().anyMatch(each -> each.path("covered").asBoolean());
     if (!inSync || !returning) {
       returnBeganMicros = nowMicros;
     }

@@ -47,11 +47,19 @@ class SoundnessTest {
   @Test
   void aServerThatLeavesItsSharesToItsNeighboursExcusesItFor15Seconds() {
     ObjectNode covered = status("up", false, 8);
-    covered.withObject("/servers/0").put("returning", true);
+    covered.withObject("/servers/0").put("returning", true).put("covered", true);
     soundness.isHealthy(status("down", false, 7), 60_000_000);
 
     assertThat(soundness.isHealthy(covered, 75_000_000)).isFalse();
     assertThat(soundness.isHealthy(covered, 75_000_001)).isTrue();
+  }
+
+  @Test
+  void aReturningServerThatAnswersForItselfExcusesNothing() {
+    ObjectNode uncovered = status("up", false, 8);
+    uncovered.withObject("/servers/0").put("returning", true).put("covered", false);
+
+    assertThat(isHealthy(uncovered)).isTrue();
   }
 
   private boolean isHealthy(ObjectNode status) {
