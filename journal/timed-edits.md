@@ -40,6 +40,7 @@ Insisting gives the leader something to doubt as well. Each echo carries what it
 - **That a get could then always give the older version.** [Updates starved](bugs/update-starves-beside-a-feed.md), since each was built on a version that was already replaced.
 - **That a step always excuses the third index.** The step at the start of an epoch waits for no index. After a split, all three members released an edit that no index had. A member is now excused only for what the other two have released.
 - **That it was enough to tell the others what they owe.** A leader that insisted and then froze left followers that owed an edit and did not know it to be due, so their gets waited. The due time now goes with it.
+- **That any message to a follower can stand for a probe.** Renewals put off for good the probe that asks again for a lost report, and [the group took no more writes](bugs/renewals-hide-a-lost-report.md).
 - **That a leader need doubt only edits without a step.** One that is cut off can make a step for an edit that its followers have already shown. So it doubts all that it would leave out. This was found on paper.
 
 ## The notice
@@ -80,4 +81,4 @@ Now it grows by half for each doubt, and a server that is not being searched wan
 - **Growth.** It [bounds the stall](bugs/k20-growth-stalls-writes.md), and does not end it.
 - **The size of the source.** The old rules must stay while feature level 17 is spoken, and for the edits of a group that has stopped whole.
 
-The prototype's stall of 10 s, in which a delete got a 429 after a restart, was not traced.
+The prototype's stall of 10 s, in which a delete got a 429 after a restart, was not traced in the prototype. Its leader also renewed promises in place of probing, which may be the cause.

@@ -520,6 +520,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [After the loss of every coordinator, the new ones never took the map from running servers](refounding-ignores-running-servers.md) | Fixed |
 | [While one group was down, every write with a refresh took 10 s](refresh-waits-for-a-dead-group.md) | Fixed |
 | [Reads of a group's last member doubled until the router's heap was full](refused-reads-double.md) | Fixed |
+| [A lost report stops a group's writes while it is searched](renewals-hide-a-lost-report.md) | Fixed |
 | [Preliminary searches had no time limit in all](rescorers-outlast-every-limit.md) | Fixed |
 | [One bad byte on a disk that was over half full kept its server out for good](rescue-fills-the-disk.md) | Fixed |
 | [A rescue kept the source that its store was condemned for](rescue-keeps-a-bad-source.md) | Fixed |
@@ -670,6 +671,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` gives up when one of the routers in `--url` is frozen](frozen-router-in-url.md) | Fixed |
 | [A large definition could not be restored or redefined](full-definition-cannot-be-restored.md) | Fixed |
 | [Disks that filled during a load ended searches](full-disks-break-the-index.md) | Fixed |
+| [A full server kept its handed-over copies through every new epoch](full-server-waits-anew-to-delete.md) | Fixed |
 | [Green came and went while groups changed hands](green-comes-and-goes.md) | Fixed |
 | [Health was green while a server was dead](green-with-a-dead-server.md) | Fixed |
 | [A cluster that grew in trios gave each server a neighbour too many](growth-widens-trios.md) | Fixed |

@@ -1,7 +1,7 @@
 # A full server kept its handed-over copies through every new epoch
 
 Status: fixed
-Kind: availability
+Kind: other
 
 **Found by** `FullServersTest`, once another change had shifted its timing.
 

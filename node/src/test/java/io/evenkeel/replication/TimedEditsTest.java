@@ -169,6 +169,22 @@ class TimedEditsTest {
   }
 
   @Test
+  void renewalsDoNotKeepALeaderFromAskingForALostReport() {
+    rig.put("a", "one");
+    rig.lengthenNotice();
+    List.of(first, second).forEach(each -> rig.server(each).index().stall(false));
+    var edit = rig.send(rig.op("a", "two"));
+    rig.run(0.06);
+    rig.drop(PeerMessage.Progress.class, leader);
+    List.of(first, second).forEach(each -> rig.server(each).index().resume());
+    rig.run(0.03);
+    rig.heal();
+    rig.run(1);
+
+    assertThat(edit).isDone();
+  }
+
+  @Test
   void aLeaderNeitherShowsNorAcknowledgesAStepThatNoFollowerHasHeard() {
     String id = rig.putAt(leader, "one");
     rig.loseStepsTo(first, second);

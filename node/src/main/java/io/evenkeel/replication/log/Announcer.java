@@ -141,7 +141,7 @@ final class Announcer {
     boolean untold = link.toldStep < timetable.lastStep();
     if (untold || (overwrites.firstAfter(lastStep()) != null && notice() > 0)) {
       if (host.now() - link.renewNanos >= 0) {
-        link.inform();
+        link.renew();
       }
       if (link.renewNanos - host.now() > 0) {
         wakeAt(link.renewNanos);

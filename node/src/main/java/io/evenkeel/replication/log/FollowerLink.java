@@ -32,6 +32,8 @@ final class FollowerLink {
   private enum Purpose {
     ENTRIES,
     NOTICE,
+    /** It may have no news, and so get no answer. */
+    RENEWAL,
     PROBE
   }
 
@@ -172,6 +174,14 @@ final class FollowerLink {
     }
   }
 
+  /** The same, but it puts off no probe for an answer that was lost. */
+  void renew() {
+    host.loop.requireInLoop();
+    if (copy == null) {
+      send(Purpose.RENEWAL);
+    }
+  }
+
   void probe() {
     host.loop.requireInLoop();
     if (copy == null) {
@@ -196,7 +206,7 @@ final class FollowerLink {
     sentCommitted = log.committed();
     sentQuery = sentCall < rollCall ? member.deletes.lastNumber() : sentQuery;
     sentCall = rollCall;
-    activeNanos = host.now();
+    activeNanos = purpose == Purpose.RENEWAL ? activeNanos : host.now();
     host.send(
         replica.server(),
         new Append(
@@ -213,7 +223,7 @@ final class FollowerLink {
             member.pledge(),
             wantsSearchable,
             rollCall,
-            entries.isEmpty() && purpose != Purpose.NOTICE,
+            entries.isEmpty() && (withEntries || purpose == Purpose.PROBE),
             answeredCall < rollCall || durable < 0
                 ? member.deletes.ages(host.now(), knownQuery)
                 : List.of(),
