@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -137,6 +138,35 @@ class PointsInTimeTest {
           Answer second = search(pit, search + 20);
 
           assertThat(second.status()).isIn(200, 409);
+          assertThat(ids(second.json())).as("the second page").doesNotContainAnyElementsOf(first);
+        });
+  }
+
+  @Test
+  @KnownBug(value = "filled-first-page-repeats-after-restarts", failsAt = "the second page")
+  void norOnceEveryKeeperHasBeenReplaced() {
+    play(
+        () -> {
+          String pit = ok("POST /jobs/_search/point_in_time?keep_alive=1h").path("pit_id").asText();
+          String search = "'sort': ['_id'], 'size': 20, 'from': ";
+          ok("DELETE /jobs/_doc/0");
+          List<String> first = ids(page(pit, search + 0));
+          for (ServerProcess keeper : List.copyOf(run.cluster.servers)) {
+            run.cluster.addServer();
+            run.pass(10);
+            ok("POST /_evenkeel/drain/" + keeper);
+            run.cluster.await(
+                () -> !run.cluster.map().serverNamed(keeper.toString()).live(),
+                Duration.ofMinutes(5),
+                () -> keeper + " is not drained");
+          }
+          run.cluster.routers.forEach(RouterProcess::kill);
+          run.cluster.routers.forEach(RouterProcess::startIfDown);
+          run.pass(20);
+
+          Answer second = search(pit, search + 20);
+
+          assertThat(second.status()).isIn(200, 404, 409);
           assertThat(ids(second.json())).as("the second page").doesNotContainAnyElementsOf(first);
         });
   }
