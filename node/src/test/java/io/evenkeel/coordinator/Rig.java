@@ -37,10 +37,14 @@ public final class Rig {
   }
 
   Rig(long seed, ClusterConfig cluster) {
+    this(new SimWorld(seed), cluster, new Address("router-0", 1));
+  }
+
+  Rig(SimWorld world, ClusterConfig cluster, Address router) {
     this.cluster = cluster;
-    world = new SimWorld(seed);
+    this.world = world;
     coordinators = new SimCoordinators(world, cluster, new Tuning(Duration.ofSeconds(10), 16));
-    client = follower(new Address("router-0", 1), List.of());
+    client = follower(router, List.of());
     await("the coordinators to work", coordinators::allWork);
   }
 
@@ -67,14 +71,14 @@ public final class Rig {
 
   /** Starts a new run of a server whose disk has kept that map. */
   Follower restart(int i, ClusterMap kept) {
+    return restart(i, kept, FirstAssignment.exampleServer(i).address());
+  }
+
+  Follower restart(int i, ClusterMap kept, Address address) {
     Command.RegisterServer first = FirstAssignment.exampleServer(i);
     var self =
         new Command.RegisterServer(
-            first.name(),
-            first.address(),
-            first.machine(),
-            first.zone(),
-            world.random().nextLong());
+            first.name(), address, first.machine(), first.zone(), world.random().nextLong());
     return server(self, true, kept);
   }
 
