@@ -208,6 +208,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A dump whose ids have a backslash is doubled by its first load after 0.2.0](dump-ids-change-after-upgrade.md) | Open |
 | [A database's text dump loses the quotes around a value](dump-loses-its-quotes.md) | Open |
 | [An XML feed's text is garbled with no warning](feed-text-is-garbled-silently.md) | Open |
+| [Pages by `from` in a point in time can repeat listings](filled-first-page-repeats-after-restarts.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [An XML feed that groups its jobs is loaded as one listing for each group](grouped-feed-loads-its-groups.md) | Open |
 | [HTML in an XML description becomes an object, or is escaped in part](html-in-a-feed-is-misread.md) | Open |
@@ -269,7 +270,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Facets showed an older version than the hits, and than the client's own edit](facets-show-older-versions.md) | Fixed |
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
 | [A few servers could confirm a router's old map](few-servers-confirm-an-old-map.md) | Fixed |
-| [Pages by `from` in a point in time can repeat listings](filled-first-page-repeats-after-restarts.md) | Fixed |
 | [A client that kept the first scroll id got one page for ever](first-scroll-id-never-ends.md) | Fixed |
 | [Edits that were folded together took their versions out of order](folded-edits-out-of-order.md) | Fixed |
 | [A moment whose definitions were forgotten got later ones](forgotten-definitions-are-guessed.md) | Fixed |
@@ -612,6 +612,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [The container files and the unit did not fit their platforms](container-files-miss-their-platforms.md) | Fixed, but never run there |
+| [A copy of a cluster talks to its original, and a server's map can fork](copy-talks-to-its-original.md) | Open |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Partly fixed |
