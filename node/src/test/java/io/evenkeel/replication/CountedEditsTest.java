@@ -3,7 +3,9 @@ package io.evenkeel.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +138,32 @@ class CountedEditsTest {
     }
     assertThat(read).isEqualTo("absent");
     assertThat(takesASearch(slow)).isFalse();
+  }
+
+  @Test
+  void norAnOwnerWhosePollOutlastsItsPair() {
+    int owner = rig.leader();
+    int other = rig.follower(0);
+    id = rig.putAt(owner, "one");
+    rig.kill(rig.follower(1));
+    rig.run(15);
+    rig.server(owner).index().stall(false);
+    rig.send(rig.op(id, "two"));
+    rig.run(0.2);
+    rig.cutBothWays(owner, other);
+    rig.cutFromCoordinators(other);
+    assertThat(rig.await(rig.search(other, id))).isEqualTo("two");
+
+    var searches = new ArrayList<CompletableFuture<String>>();
+    rig.run(1.2);
+    while (rig.group().inSync().size() > 1) {
+      searches.add(rig.search(owner, id));
+      rig.run(0.1);
+    }
+    rig.run(2);
+    rig.server(owner).index().resume();
+
+    assertThat(searches).isNotEmpty().map(rig::await).doesNotContain("one");
   }
 
   @ParameterizedTest

@@ -95,10 +95,15 @@ public final class Trailing {
       return polls
           .heardSince(epoch, askedNanos - TRUST)
           .thenCompose(
-              heard ->
-                  heard || position > log.committed()
-                      ? completedFuture(heard)
-                      : goals.await(share, position));
+              heard -> {
+                Standing now = member.standing();
+                if (now == null || now.epoch() != epoch) {
+                  return asCover(position); // A smaller set settles a poll without the promises.
+                }
+                return heard || position > log.committed()
+                    ? completedFuture(heard)
+                    : goals.await(share, position);
+              });
     }
 
     private CompletableFuture<Boolean> asCover(long position) {
