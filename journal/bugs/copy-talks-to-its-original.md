@@ -1,7 +1,7 @@
 # A copy of a cluster talks to its original, and a server's map can fork
 
 Status: open
-Kind: stall
+Kind: other
 
 **Found by** the project's own tests. `EarlierReleasesIT` failed once in about thirty openings, while three runs of it shared a machine.
 

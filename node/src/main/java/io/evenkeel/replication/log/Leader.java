@@ -3,7 +3,6 @@ package io.evenkeel.replication.log;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Stage;
@@ -18,7 +17,6 @@ import io.evenkeel.replication.Trace;
 import io.evenkeel.replication.catchup.CopyBudget;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
-import io.evenkeel.replication.member.Positions;
 import io.evenkeel.replication.moves.Leading;
 import io.evenkeel.replication.moves.Moves;
 import io.evenkeel.replication.moves.Upkeep;
@@ -35,7 +33,6 @@ import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,16 +48,6 @@ import org.jspecify.annotations.Nullable;
  * they have all dropped any entries that this log lacks, none of which was ever committed.
  */
 public final class Leader implements Leading {
-  private record Waiter(
-      LogPosition end,
-      long rollCall,
-      long sinceNanos,
-      Receipt receipt,
-      @Nullable Stamps start,
-      Consumer<Verdict> router) {}
-
-  private record Work(long position, Runnable whenDone) {}
-
   final Member member;
   final IdQueue queue = new IdQueue();
   final Footprints footprints = new Footprints();
@@ -76,8 +63,7 @@ public final class Leader implements Leading {
   private final Host host;
   private final GroupLog log;
   private final Map<Replica, FollowerLink> links = new LinkedHashMap<>();
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private final ArrayDeque<Work> working = new ArrayDeque<>();
+  private final Acknowledgements acknowledgements;
   private final Joins joins;
   private final Moves moves;
   private final Upkeep upkeep;
@@ -98,8 +84,6 @@ public final class Leader implements Leading {
   /** Every later entry is logged under the definitions that the map has now, or newer ones. */
   private long cutoff;
 
-  private long reassuredNanos;
-
   private boolean flushDue;
   private boolean closed;
 
@@ -108,8 +92,7 @@ public final class Leader implements Leading {
     this.member = member;
     host = member.host;
     log = member.log();
-
-    reassuredNanos = host.now();
+    acknowledgements = new Acknowledgements(member);
     workload = new ActiveParts(host.parts.limits().activeBulkBytes(), host.now());
     added = new Rate(Duration.ofSeconds(3), host.now());
     clockOffset = log.lastMarks().clockNanos() - log.lastTakenNanos();
@@ -289,8 +272,8 @@ public final class Leader implements Leading {
    */
   void acknowledgeLater(Receipt receipt, Runnable whenReleased, Consumer<Verdict> router) {
     host.loop.requireInLoop();
-    working.add(new Work(log.last().position(), whenReleased));
-    waiters.add(new Waiter(Positions.end(member), 0, host.now(), receipt, null, router));
+    acknowledgements.whenReleased(whenReleased);
+    acknowledgements.add(0, receipt, null, router);
     flushSoon();
   }
 
@@ -300,8 +283,7 @@ public final class Leader implements Leading {
    */
   void confirmLater(RequestId request, @Nullable Stamps start, Consumer<Verdict> router) {
     callRoll();
-    var receipt = new Receipt(request, List.of());
-    waiters.add(new Waiter(Positions.end(member), rollCalls, host.now(), receipt, start, router));
+    acknowledgements.add(rollCalls, new Receipt(request, List.of()), start, router);
     flushSoon();
   }
 
@@ -455,9 +437,7 @@ public final class Leader implements Leading {
       released = Math.min(released, link.released);
       answered = Math.min(answered, link.answeredCall);
     }
-    while (!working.isEmpty() && working.getFirst().position <= released) {
-      working.removeFirst().whenDone.run();
-    }
+    acknowledgements.released(released);
     released = Math.min(released, due);
     long timedAfter = member.timetable().timedAfter();
     boolean untimed = log.overwrites().cleared() < timedAfter;
@@ -466,54 +446,13 @@ public final class Leader implements Leading {
       needed.forEach(FollowerLink::inform);
     }
     // Applying its first entry records that the epoch commits, which spares a recovery the fence.
-    while (member.hasAppliedThisEpoch()
-        && !waiters.isEmpty()
-        && waiters.getFirst().end.position() <= released
-        && waiters.getFirst().rollCall <= answered) {
-      Waiter waiter = waiters.removeFirst();
-      waiter.router.accept(
-          new Verdict.Done(waiter.receipt, needed.size() + 1, waiter.start, waiter.end));
+    if (member.hasAppliedThisEpoch()) {
+      acknowledgements.send(released, answered, needed.size() + 1);
     }
   }
 
-  /** Whether writes wait longer than a failover would explain, so that more would only pile up. */
   boolean congested() {
-    return !waiters.isEmpty() && host.now() - waiters.getFirst().sinceNanos > 3 * Timing.SECOND;
-  }
-
-  /** Spares the routers from sending their parts again while an index is slow. */
-  private void reassure() {
-    if (host.now() - reassuredNanos >= Timing.REASSURANCE) {
-      reassuredNanos = host.now();
-      waiters.stream()
-          .takeWhile(
-              each ->
-                  each.end.position() <= log.committed()
-                      && reassuredNanos - each.sinceNanos >= Timing.REASSURANCE)
-          .forEach(each -> each.router.accept(new Verdict.Waiting(each.receipt.request())));
-    }
-  }
-
-  private void noteSlowCommit() {
-    Waiter oldest = waiters.peekFirst();
-    if (oldest != null) {
-      host.slowCommits.note(host.now() - oldest.sinceNanos, () -> awaitedFor(oldest));
-    }
-  }
-
-  private String awaitedFor(Waiter waiter) {
-    boolean committed = waiter.end.position() <= log.committed();
-    Replica last =
-        needed.stream()
-            .filter(
-                link ->
-                    (committed ? link.released : link.durable) < waiter.end.position()
-                        || link.answeredCall < waiter.rollCall)
-            .map(link -> link.replica)
-            .findFirst()
-            .orElse(host.self);
-    return "group %d waited for %s to %s it"
-        .formatted(member.id, host.name(last.server()), committed ? "index" : "sync");
+    return acknowledgements.congested();
   }
 
   /** Adds joiners and hands over, when no peer is being evicted. */
@@ -536,8 +475,7 @@ public final class Leader implements Leading {
     missed.forgetOld(clockNanos());
     member.deletes.forgetOld(host.now());
     if (established()) {
-      reassure();
-      noteSlowCommit();
+      acknowledgements.tick(needed);
       moves.tick();
       upkeep.tick();
     }
