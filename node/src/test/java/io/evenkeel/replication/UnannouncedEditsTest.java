@@ -93,6 +93,32 @@ class UnannouncedEditsTest {
   }
 
   @Test
+  void aFollowerThatIsToldIsTheWitnessOnceTheTellerIsCutOff() {
+    editForOneIndex();
+    rig.cutBothWays(first, leader);
+    shown = rig.await(rig.search(first, id)).equals("two");
+    rig.cutBothWays(first, second);
+    chase(1);
+
+    assertShownForGood();
+  }
+
+  @Test
+  void theLastOfAPairShowsWhatTheOtherMayHaveInsistedOnUnheard() {
+    rig.kill(second);
+    rig.run(15);
+    editForOneIndex();
+    rig.cutBothWays(first, leader);
+    rig.cutFromCoordinators(first);
+    shown = rig.await(rig.search(first, id)).equals("two");
+    changeGroup(leader, List.of(leader));
+    rig.run(0.05);
+    chase(2);
+
+    assertShownForGood();
+  }
+
+  @Test
   void aLastMemberInsistsOnlyOnceTheOthersLeasesAreOver() {
     editForOneIndex();
     for (int other : List.of(leader, second)) {
