@@ -15,7 +15,7 @@ The simulator's older searches looked at eight random moments of each write, and
 The first came first, since only it has the index's notes, the routers' waits and scrolls. Its profile is flat, so it could not be made much quicker, and it ran too few seeds to meet the rare rules.
 Both use the existing histories, `RaceHistory` and `IdHistory`, which now say when a reply shows a write for the first time. That is the moment to chase it.
 
-Faults at random times found nothing in 400 seeds. Timing them within 30 ms of a write, with longer cuts, found the first bug below in the next 400.
+Faults at random times found nothing in 400 seeds. Timing them within 30 ms of a write, with longer cuts, found the first bug below in the same 400.
 
 ## Bugs
 
