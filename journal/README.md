@@ -110,6 +110,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Covers, and showing the version that was searched](covers-and-versions.md)
 - [Owners give way to their covers](giving-way.md)
 - [Hiding an edit that is already indexed](hiding-edits.md)
+- [Chasing writes from member to member](chasing-writes.md)
 - [Timed edits on 48 machines](timed-edits-on-48-machines.md)
 - [Finding wrong answers, and the `jobs` analyzer](matching-opensearch.md)
 - [Highlighting](highlighting.md)

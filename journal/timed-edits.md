@@ -20,7 +20,7 @@ The figures are p50 and p99 in ms, from a prototype on nine servers that each ra
 
 ## What was built, and where it differs from the prototype
 
-[The manual](../docs/replication.md#timed-edits) has the rules.
+[The manual](../docs/replication.md#timed-edits) has the rules. [The simulator chases writes](chasing-writes.md) through them, and each was removed in turn.
 
 | Question | The prototype | Built | Why |
 |---|---|---|---|

@@ -331,6 +331,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [After a group went on from an older disk, a third of its listings were in no search](orphans-after-rollback.md) | Fixed |
 | [One index's outage made another's searches partial](outage-of-another-index.md) | Fixed |
 | [A partial answer passed for a complete one while a router waited for a spare](own-relay-left-shares-unnamed.md) | Fixed |
+| [An owner whose poll outlasted its pair showed an older version](owner-trusts-a-poll-across-epochs.md) | Fixed |
 | [Scrolls and search_after skipped or repeated unchanged listings](pages-lose-their-weights.md) | Fixed |
 | [Pages with titles of their own were loaded as one listing each](pages-with-titles-load-as-listings.md) | Fixed |
 | [Pages of two indexes skipped listings if unmapped_type was not the other's type](paging-with-another-unmapped-type.md) | Fixed |
