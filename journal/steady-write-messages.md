@@ -3,7 +3,7 @@
 **Problem.** On 48 machines of two cores, at 139 writes a second for each server, a write cost the servers 7 ms of CPU, against 1 ms in a bulk load. A third of the machines' time went on sending, through tunnels that use the same cores.
 
 **Choice.** A server that is busy with searches admits the small parts of bulks [on a beat](../docs/replication.md#feeds-beside-searches). The entries of one sync are reported once, and reports travel on the connection of the appends.
-In the simulator that halves a write's packets and wake-ups, and takes a third off its CPU. **The target of 3.5 ms is missed:** with the other changes of this release, [the machines](timed-edits-on-48-machines.md) gave about 4.7.
+In the simulator that halves a write's packets and wake-ups, and takes a third off its CPU. **The target of 3.5 ms is missed:** with the other changes of this release, [the machines](timed-edits-on-48-machines.md) gave 4.0, where 0.3.0 took 5.0.
 
 ## Counts
 
