@@ -70,6 +70,7 @@ On [48 machines](timed-edits-on-48-machines.md), no setting moved p50 or p99 by 
 | At least 150 ms | 150 | 163 | 0.3 | 3 | 53, 53 |
 
 Renewals cost about 0.7 ms of CPU for each write, but 150 ms took write p99 past 1 s. So the leader takes the longer wish, and at least 1.5 times what an edit lately waits for its step, which is about 70 ms there.
+That is a trade of writes' time for searches'. `a7936ef7` has the other choice, the shorter wish with no floor.
 
 At first a wish jumped to what the last lapse would have needed, and halved every 2 s. One hiccup then slowed a calm cluster's writes for ten seconds, and a lone edit took 19 to 22 ms just after the slow steps, with nobody searching.
 Now it grows by half for each doubt, and a server that is not being searched wants none.
