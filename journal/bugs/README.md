@@ -779,6 +779,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [The placement simulator's leaders raced on one loop](simulated-leaders-share-a-loop.md) | Fixed |
 | [With six neighbours, a sudden load evicted live servers](six-neighbours-see-too-little.md) | Fixed |
 | [A slow clock gives a name to the newer of two indexes](slow-clock-gives-the-name-to-the-new-index.md) | Fixed |
+| [After a spell of slow pings, a relay waits for a frozen server](slow-pings-hide-a-frozen-server.md) | Fixed |
 | [An overload of slow searches gave 503s and partial answers](slow-searches-overload-gives-503s.md) | Fixed |
 | [A slow server was counted twice, and then set the credit](slow-server-counted-twice.md) | Fixed |
 | [A server that turns slow is relieved late](slow-server-is-relieved-late.md) | Fixed |

@@ -21,6 +21,9 @@ public final class FailureDetector {
   /** A peer is suspect once a ping has taken this long, besides twice the median one. */
   private static final long PING_GRACE_NANOS = Tunable.nanos("pingGrace", 4);
 
+  /** Past false alarms lengthen that no further than this, since only a suspect is gone round. */
+  private static final double MOST_DOUBTED_NANOS = 3.0 * PING_PERIOD.toNanos();
+
   /** Each ping moves the estimate of that median by this factor. */
   private static final double MEDIAN_STEP = 1.05;
 
@@ -147,7 +150,8 @@ public final class FailureDetector {
   }
 
   private double pingAllowanceNanos() {
-    return (PING_GRACE_NANOS + 2 * medianPingNanos) * doubt();
+    double usual = PING_GRACE_NANOS + 2 * medianPingNanos;
+    return Math.clamp(MOST_DOUBTED_NANOS, usual, usual * doubt());
   }
 
   /** How little a short silence now says: 1, and up to 28 while live peers keep missing pings. */

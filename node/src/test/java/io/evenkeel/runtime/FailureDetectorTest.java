@@ -81,6 +81,22 @@ class FailureDetectorTest {
     assertThat(detector.patienceNanos()).isEqualTo(least);
   }
 
+  @Test
+  void aFrozenPeerIsSoonSuspectHoweverSlowThePingsHaveBeen() {
+    for (int alarm = 0; alarm < 60; alarm++) {
+      peer.pause();
+      detector.watch(peer.self());
+      runMillis(alarm < 30 ? 50 : 150);
+      peer.resume();
+      runMillis(100);
+    }
+    peer.pause();
+    detector.watch(peer.self());
+    runMillis(310);
+
+    assertThat(detector.stateOf(peer.self())).isEqualTo(PeerState.SUSPECT);
+  }
+
   private void runMillis(int millis) {
     world.runFor(Duration.ofMillis(millis));
   }
