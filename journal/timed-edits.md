@@ -75,6 +75,82 @@ That is a trade of writes' time for searches'. `a7936ef7` has the other choice, 
 At first a wish jumped to what the last lapse would have needed, and halved every 2 s. One hiccup then slowed a calm cluster's writes for ten seconds, and a lone edit took 19 to 22 ms just after the slow steps, with nobody searching.
 Now it grows by half for each doubt, and a server that is not being searched wants none.
 
+## Against 0.3.0
+
+On slow servers, searches take less time than in 0.3.0 (`be0724e9`). On a calm cluster, writes beside searches take about twice as long, and searches gain nothing.
+
+The commits took turns, 0.3.0 first, three times each, on a virtual machine of 32 cores (AMD EPYC) whose host has other tenants. Each checkout was built with `bin/evenkeel --version`.
+Every run is listed, in order. A difference counts only if the median is outside the range of 0.3.0. Times are in ms unless marked.
+
+### Slow servers
+
+A script that is not in the repository starts nine servers and two routers on 16 cores, with relays forced by `-Devenkeel.directOwners=1`. It loads 45,000 listings of 200 words, and warms them twice for 45 s at 1,000 searches and 1,500 writes a second.
+It then measures two steps of 12 s with `bin/evenkeel bench --rate 600 --writes-per-second 1000 --stalls`. Options such as `--slow server-0=12` make the servers 12, 8, 8, 8, 11, 8, 8, 8 and 10 times as slow.
+
+An earlier comparison timed the first version, before the notice was tuned:
+
+| Measure | 0.3.0 | The first version | Median, if outside the range |
+|---|---|---|---|
+| Search p50 | 176; 159; 215 | 75; 79; 77 | 56% less |
+| Search p99 | 365; 365; 517 | 178; 195; 185 | 49% less |
+| Write p99 | 1,800; 1,698; 2,380 | 3,501; 3,366; 4,049 | 1.9 times as long |
+
+The tuned version, `7ba85849`, was timed while the host was short of CPU. The first run of 0.3.0 was stopped at 300 s, before its second step ended.
+
+| Measure | 0.3.0 | `7ba85849` | Median, if outside the range |
+|---|---|---|---|
+| Seconds that the cores waited for the host, in all | 2,415; 610; 550 | 615; 395; 397 | Lower |
+| **The first step** | | | |
+| Search p50 | 3,310; 1,880; 1,231 | 1,319; 992; 221 | Lower |
+| Search p99 | 5,792; 6,140; 3,488 | 2,265; 3,004; 682 | Lower |
+| Searches refused | 5,574; 4,814; 26 | 0; 996; 0 | Lower |
+| Write p99 | 43,975; 22,512; 15,450 | 21,348; 22,217; 13,050 | |
+| **The second step** | | | |
+| Search p50 | stopped; 441; 268 | 136; 74; 74 | Lower |
+| Search p99 | stopped; 1,223; 564 | 413; 179; 207 | Lower |
+| Searches refused | stopped; 0; 0 | 0; 0; 0 | |
+| Write p99 | stopped; 9,650; 3,234 | 10,412; 4,248; 6,087 | |
+
+No search failed in any other way. These runs agree with the earlier ones that searches gain, but they do not say by how much: both commits were overloaded in the first step, and 0.3.0 waited longer for the host.
+Nor do they show whether the tuning changed what writes pay.
+
+### A calm cluster on 12 cores
+
+This compares all of `7f2fcf47` with 0.3.0, so it includes the other fixes. A run begins with the commands in [What the fixes in 0.4.0 cost](cost-of-the-fixes-in-0.4.0.md#method).
+It then starts a new cluster with `taskset -c 0-11 bin/evenkeel up --dir cluster --servers 3 --routers 2`, and a Python client edits 48 listings, each with its own `PUT /INDEX/_doc/ID`.
+For 5 s, 12 threads edit and 8 search, each waiting for its last reply. Then one thread edits for 6 s alone, and for 6 s beside one that searches. It does that twice, and the second time counts.
+
+The first run of 0.3.0 met a busy host, and was stopped at 222 s, before the single edits.
+
+| Measure | 0.3.0 | `7f2fcf47` | Median, if outside the range |
+|---|---|---|---|
+| Seconds that the cores waited for the host, in all | 798; 0.8; 0.4 | 13; 2.1; 0.5 | |
+| Load, listings/s | 3,172; 9,111; 8,752 | 6,319; 8,271; 8,450 | |
+| **Flat out, the last 10 s** | | | |
+| Correct searches/s | 31,251; 41,958; 43,882 | 32,180; 40,119; 43,959 | |
+| CPU per search, µs | 220; 170; 165 | 218; 178; 168 | |
+| Search p99 | 74.8; 74.3; 82.1 | 75.1; 74.8; 79.7 | |
+| Write p50 | 52.5; 44.3; 42.4 | 98.6; 94.9; 95.0 | 2.1 times as long |
+| Write p99 | 88; 101; 83 | 141; 135; 146 | 1.6 times as long |
+| **At 10,000 searches/s, for 25 s** | | | |
+| CPU per search, µs | 407; 340; 328 | 352; 360; 375 | |
+| Search p50 | 5.7; 3.4; 3.1 | 3.9; 3.9; 4.2 | |
+| Search p99 | 17.3; 12.6; 11.9 | 11.8; 13.0; 12.7 | |
+| Write p50 | 34.7; 26.2; 25.1 | 44.0; 43.9; 48.4 | 1.7 times as long |
+| Write p99 | 57; 50; 43 | 77; 79; 79 | 1.6 times as long |
+| **Single edits** | | | |
+| Alone, p50 | stopped; 4.4; 3.6 | 5.8; 5.1; 5.8 | 1.8 ms more |
+| Alone, p99 | stopped; 14.2; 12.5 | 14.4; 13.6; 16.0 | 1 ms more |
+| Beside a searcher, p50 | stopped; 4.9; 5.2 | 9.3; 9.4; 9.8 | 1.9 times as long |
+| Beside a searcher, p99 | stopped; 14.0; 15.2 | 18.9; 19.9; 19.6 | 5 ms more |
+| Edits by 12 threads in 5 s, on the cold cluster | stopped; 2,470; 2,560 | 844; 817; 792 | A third as many |
+| Searches by 8 threads beside them | stopped; 2,652; 2,833 | 4,869; 4,465; 4,287 | 1.6 times as many, from a client that had fewer edits to send |
+
+All six runs held the fixed rate. None of `bench`'s 9.8M searches had a wrong, stale or partial answer, and 1,200 were checked exactly. None of the Python client's counted searches went back.
+
+The disturbed run widens the range of 0.3.0, and may hide a loss. Against its two calm runs alone, the load and the flat-out rate are 7% lower, a search takes 6 to 8% more CPU, and p50 at the fixed rate is 0.7 ms higher.
+The other fixes alone showed a like loss flat out, but added only 1 ms to a write, so the slower writes are probably the notice's.
+
 ## What it does not help
 
 - **A mass delete.** Deleting 40,000 of 150,000 listings beside 500 searches a second, the median second's p99 was 105 ms against 139, and the worst 246 against 258. The delete took 28 s against 24.
