@@ -77,7 +77,7 @@ Now it grows by half for each doubt, and a server that is not being searched wan
 
 ## Against 0.3.0
 
-On slow servers, searches take less time than in 0.3.0 (`be0724e9`). On a calm cluster, writes beside searches take about twice as long, and searches gain nothing.
+On slow servers, searches take a third of the time that they do in 0.3.0 (`be0724e9`), and the slowest writes nearly three times as long. On a calm cluster, writes beside searches take about twice as long, and searches gain nothing.
 
 The commits took turns, 0.3.0 first, three times each, on a virtual machine of 32 cores (AMD EPYC) whose host has other tenants. Each checkout was built with `bin/evenkeel --version`.
 Every run is listed, in order. A difference counts only if the median is outside the range of 0.3.0. Times are in ms unless marked.
@@ -112,7 +112,18 @@ The tuned version, `7ba85849`, was timed while the host was short of CPU. The fi
 | Write p99 | stopped; 9,650; 3,234 | 10,412; 4,248; 6,087 | |
 
 No search failed in any other way. These runs agree with the earlier ones that searches gain, but they do not say by how much: both commits were overloaded in the first step, and 0.3.0 waited longer for the host.
-Nor do they show whether the tuning changed what writes pay.
+
+So the comparison was made once more, on `b0449f5b`. The host was calm but for the first run of 0.3.0, whose cores waited 356 s. Cells are the mean of a run's two steps. No search was refused or failed in them.
+
+| Measure | 0.3.0 | `b0449f5b` | Median, if outside the range |
+|---|---|---|---|
+| Search p50 | 211; 199; 175 | 67; 67; 61 | 66% less |
+| Search p99 | 453; 416; 410 | 177; 181; 152 | 57% less |
+| Write p99 | 2,098; 3,885; 1,958 | 4,404; 5,562; 5,616 | **2.7 times as long** |
+| Write p99 in the second warming, with no slow server | 102; 91; 92 | 328; 301; 307 | **3.3 times as long** |
+
+The tuning, and the [beat for bulks](steady-write-messages.md), bought searches a little more and cost writes a good deal. They were not timed apart.
+A part that waits for balance is logged in rounds, and each waits for its step before the router sends the rest. Left to try: acknowledge a step as soon as it is echoed, and have the router hold only its client's reply, as it holds an early answer.
 
 ### A calm cluster on 12 cores
 
@@ -158,4 +169,4 @@ The other fixes alone showed a like loss flat out, but added only 1 ms to a writ
 - **Growth.** It [bounds the stall](bugs/k20-growth-stalls-writes.md), and does not end it.
 - **The size of the source.** The old rules must stay while feature level 17 is spoken, and for the edits of a group that has stopped whole.
 
-The prototype's stall of 10 s, in which a delete got a 429 after a restart, was not traced in the prototype. Its leader also renewed promises in place of probing, which may be the cause.
+The prototype's stall of 10 s, in which a delete got a 429 after a restart, was not traced. Its leader also renewed promises in place of probing, which may be the cause.
