@@ -617,6 +617,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Partly fixed |
+| [One of the largest changes can get a 500 on busy cores](largest-change-gets-a-500.md) | Open |
 | [The last of two members holds a search for over half a second](last-of-a-pair-holds-a-search.md) | Partly fixed |
 | [Some moments of a repository's outage are refused](moments-among-scanned-writes.md) | Partly fixed |
 | [A write got a 429 because its group's leader changed while it waited](new-leader-refuses-late-writes.md) | Partly fixed |

@@ -289,7 +289,13 @@ class LongOperationsIT extends SixtyListings {
   @Test
   void anUpdateByQueryDoesNotBringADeletedIndexBack() {
     String task = send("POST", "/jobs/_update_by_query" + SLOWLY + "5", "").get("task").asText();
-    cluster.deleteIndex();
+    // The task is a feed. If it writes before the seal, the seal holds it for the second try.
+    var deletion = cluster.send("DELETE", "/jobs", "");
+    if (deletion.status() == 503) {
+      assertThat(deletion.reason()).contains("a later request may have written to the index");
+      deletion = cluster.send("DELETE", "/jobs", "");
+    }
+    deletion.orThrow();
 
     assertThat(finished(task).toString()).contains("index_not_found_exception");
     assertThat(cluster.send("GET", "/jobs", "").status()).isEqualTo(404);
