@@ -135,11 +135,20 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, Rules rules) {
     } else if (value.isTextual() && field != null && converts(type)) {
       if (value.textValue().length()
           <= (rules == Rules.STORED && type.equals("date") ? DateOrder.LONGEST : Values.SHORT)) {
-        Field read = value instanceof NumberCell ? field.with(DecimalMark.POINT) : field;
-        return respell(path, read, value.textValue().strip());
+        return value instanceof Cell cell
+            ? respell(path, field, cell)
+            : respell(path, field, value.textValue().strip());
       }
     }
     return type.equals("geo_point") && Values.isNowhere(value) ? NullNode.instance : value;
+  }
+
+  /** In a field of numbers, a cell that shows its number as a code gives the number. */
+  private JsonNode respell(String path, Field field, Cell shown) throws Misread {
+    boolean dressed = isNumber(field.type()) && field.mark().parse(shown.textValue()) == null;
+    Cell cell = dressed && shown.former().isNumeric() ? shown.former() : shown;
+    return respell(
+        path, cell.isNumeric() ? field.with(DecimalMark.POINT) : field, cell.textValue());
   }
 
   private JsonNode respell(String path, Field field, String text) throws Misread {

@@ -58,7 +58,8 @@ final class CsvRows {
           table.add(
               line,
               cells(written, none, UnaryOperator.identity()),
-              escapes ? cells(written, none, Backslashes::escape) : null);
+              escapes ? cells(written, none, Backslashes::escape) : null,
+              false);
         }
         line = next;
       }

@@ -176,12 +176,12 @@ final class FieldSurvey {
       }
       digitsAreCodes = digitsAreCodes || namedLikeCode || leadingZero != null;
       BigDecimal byPoint = DecimalMark.POINT.parse(text);
-      BigDecimal byComma = value instanceof NumberCell ? byPoint : DecimalMark.COMMA.parse(text);
+      BigDecimal byComma =
+          value instanceof Cell cell && cell.isNumeric() ? byPoint : DecimalMark.COMMA.parse(text);
       addNumber(byPoint, byComma, example);
       marks.add(byPoint, byComma, example);
-      if ((byPoint != null || byComma != null)
-          && !(value instanceof NumberCell cell && cell.isShownRounded())) {
-        codes.add(example);
+      if (byPoint != null || byComma != null) {
+        codes.add(example, value instanceof Cell cell ? cell.type() : Cell.Type.OTHER);
       }
     } else {
       addNumber(null, null, example);

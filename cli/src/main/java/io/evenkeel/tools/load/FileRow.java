@@ -13,7 +13,7 @@ sealed interface FileRow {
    *
    * @param stored the text of a listing that a cluster has stored, which is to be sent as it is
    * @param origin the index and routing of a hit, or empty
-   * @param escaped the fields of a dump's row with their escapes left in
+   * @param former the fields as the first release that loaded such a file read them, if they differ
    */
   record Listing(
       long line,
@@ -22,15 +22,18 @@ sealed interface FileRow {
       @Nullable Version version,
       @Nullable String stored,
       String origin,
-      @Nullable ObjectNode escaped)
+      @Nullable ObjectNode former)
       implements FileRow {
     Listing(long line, ObjectNode fields, @Nullable JsonNode id) {
       this(line, fields, id, null, null, "", null);
     }
 
-    /** A copy of the fields as the file spells them. Call it before they are respelled. */
+    /**
+     * A copy of the fields in the reading that ids are made from, which never changes: a dump's
+     * escapes are left in, for example. Call it before they are respelled.
+     */
     ObjectNode written() {
-      return (escaped == null ? fields : escaped).deepCopy();
+      return (former == null ? fields : former).deepCopy();
     }
   }
 

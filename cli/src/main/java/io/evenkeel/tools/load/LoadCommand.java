@@ -129,7 +129,13 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(names = "--sheet", paramLabel = "NAME", description = "Default: a workbook's only one.")
   private @Nullable String sheet;
 
-  @Option(names = "--no-notices", description = "Every JSON object is a listing, however odd.")
+  @Option(
+      names = "--hidden-rows",
+      negatable = true,
+      description = "Whether to load the rows that a sheet hides or filters out.")
+  private @Nullable Boolean hiddenRows;
+
+  @Option(names = "--no-notices", description = "Every object or row is a listing, however odd.")
   private boolean noNotices;
 
   @Option(
@@ -194,8 +200,18 @@ public final class LoadCommand implements Callable<Integer> {
         path,
         encoding,
         new Shape(
-            format, separator, skipLines, columns, headings, quotes, escapes, rows, sheet,
-            noNotices, mapped));
+            format,
+            separator,
+            skipLines,
+            columns,
+            headings,
+            quotes,
+            escapes,
+            rows,
+            sheet,
+            noNotices,
+            hiddenRows,
+            mapped));
   }
 
   private void preview(RowTally tally) throws IOException {

@@ -39,6 +39,7 @@ final class NumberLikeCodes {
   private final BitSet fractionWidths = new BitSet();
   private @Nullable Example lastZero;
   private @Nullable Example surely;
+  private boolean typedAsText;
 
   NumberLikeCodes(String path, boolean namedLikeMoney) {
     boolean code = CODE_WORDS.contains(NameWords.last(path));
@@ -48,10 +49,11 @@ final class NumberLikeCodes {
     namedLikeAmount = amount && !code;
   }
 
-  /** Takes text that reads as a number. */
-  void add(Example value) {
+  /** Takes text that reads as a number. A workbook says whether it is one. */
+  void add(Example value, Cell.Type type) {
     String text = value.text();
-    if (namedLikeAmount || surely != null) {
+    boolean number = type == Cell.Type.ROUNDED || (type == Cell.Type.NUMBER && !namedLikeCode);
+    if (number || namedLikeAmount || surely != null) {
       return;
     }
     Matcher decimal = DECIMAL.matcher(text);
@@ -60,6 +62,7 @@ final class NumberLikeCodes {
       int width = decimal.group(1).length();
       fractionWidths.set(width);
       lastZero = lastZero == null && width > 1 && text.endsWith("0") ? value : lastZero;
+      typedAsText |= type == Cell.Type.TEXT;
     } else if (BARE_EXPONENT.matcher(text).matches()
         || (namedLikeCode && GROUPED.matcher(text).matches())) {
       surely = value;
@@ -68,7 +71,7 @@ final class NumberLikeCodes {
 
   /** The first value that shows the field to be codes, if its numbers would be read so. */
   Optional<Example> code(DecimalMark mark) {
-    boolean padded = !namedLikeCode && fractionWidths.cardinality() == 1;
+    boolean padded = !namedLikeCode && !typedAsText && fractionWidths.cardinality() == 1;
     return Optional.ofNullable(surely).or(() -> lastZero(mark).filter(_ -> !padded));
   }
 

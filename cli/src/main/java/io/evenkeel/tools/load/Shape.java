@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param escapes whether a table's backslashes escape, as in a database's dump
  * @param rows the dotted paths of the listings in XML or each JSON object, or {@link Envelope#NONE}
  * @param sheet the name of a workbook's sheet
- * @param noNotices every JSON object there is a listing, whatever its keys
+ * @param noNotices every object or row there is a listing, however odd
+ * @param hiddenRows whether the rows that a sheet hides are listings
  * @param mapped the index's fields, which a table's headings may name
  */
 record Shape(
@@ -29,7 +30,9 @@ record Shape(
     List<String> rows,
     @Nullable String sheet,
     boolean noNotices,
+    @Nullable Boolean hiddenRows,
     Map<String, JsonNode> mapped) {
   static final Shape DETECTED =
-      new Shape(null, null, 0, List.of(), false, null, null, List.of(), null, false, Map.of());
+      new Shape(
+          null, null, 0, List.of(), false, null, null, List.of(), null, false, null, Map.of());
 }

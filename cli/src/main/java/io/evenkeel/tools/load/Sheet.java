@@ -1,7 +1,6 @@
 package io.evenkeel.tools.load;
 
 import com.carrotsearch.hppc.LongIntHashMap;
-import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,31 +8,40 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 
 /** Reads one sheet of a workbook as a table. A row's line is its number in the sheet. */
 final class Sheet {
   // Excel's own limits.
-  private static final int MAX_ROWS = 1 << 20;
+  static final int MAX_ROWS = 1 << 20;
   private static final int MAX_COLUMNS = 1 << 14;
 
-  private static final TextNode EMPTY = TextNode.valueOf("");
+  private static final Cell EMPTY = new Cell("", Cell.Type.OTHER);
+
+  /** A formula that sums up a range, whose corners it captures. */
+  private static final Pattern SUM =
+      Pattern.compile(
+          "(?:SUM\\(|AVERAGE\\(|SUBTOTAL\\(\\d+, ?)([A-Z]+\\d{1,7}):([A-Z]+\\d{1,7})\\)");
 
   /**
    * What a sheet tells only at its end.
    *
    * @param columns those with a value below the skipped lines
    * @param merged the last row of each merged range that spans rows, by its first {@link #cell}
+   * @param linked the first cell with a hyperlink, or empty
    */
-  record Extent(BitSet columns, LongIntHashMap merged) {
+  record Extent(BitSet columns, LongIntHashMap merged, String linked) {
     boolean isTable() {
       return columns.cardinality() > 1;
     }
   }
 
   /** A value, and the rows that have it. */
-  private record Span(TextNode value, int firstRow, int lastRow) {}
+  private record Span(Cell value, int firstRow, int lastRow) {}
 
   private interface RowReader {
     /** Reads from the start of a row to its end. */
@@ -46,16 +54,33 @@ final class Sheet {
   private final Workbook.Lookups lookups;
   private final Shape shape;
 
-  Sheet(String part, String note, Extent extent, Workbook.Lookups lookups, Shape shape) {
+  /** The rows that are declared as totals, or have shown themselves to be. */
+  private final BitSet totals;
+
+  /** By column, the first row with a formula whose result is 0. */
+  private final TreeMap<Integer, Integer> zeroResults = new TreeMap<>();
+
+  private final BitSet calculatedColumns = new BitSet();
+
+  Sheet(
+      String part,
+      String note,
+      Extent extent,
+      BitSet totals,
+      Workbook.Lookups lookups,
+      Shape shape) {
     this.part = part;
     this.note = note;
     this.extent = extent;
+    this.totals = totals;
     this.lookups = lookups;
     this.shape = shape;
   }
 
   static Extent extent(Xml xml, Shape shape) throws XMLStreamException {
-    var extent = new Extent(new BitSet(), new LongIntHashMap());
+    var columns = new BitSet();
+    var merged = new LongIntHashMap();
+    String linked = "";
     readRows(
         xml,
         shape,
@@ -63,7 +88,7 @@ final class Sheet {
           for (int column = -1; xml.nextChild(); ) {
             column = nextColumn(xml, column);
             while (xml.nextChild()) {
-              extent.columns().set(column);
+              columns.set(column);
               xml.skip();
             }
           }
@@ -73,17 +98,25 @@ final class Sheet {
       if (xml.name().equals("mergeCell")
           && corners.length == 2
           && row(corners[1]) > row(corners[0])) {
-        extent.merged().put(cell(row(corners[0]), column(corners[0])), row(corners[1]));
+        merged.put(cell(row(corners[0]), column(corners[0])), row(corners[1]));
+      } else if (xml.name().equals("hyperlink") && linked.isEmpty()) {
+        linked = corners[0];
       }
     }
-    if (extent.columns().cardinality() > FileSurvey.MAX_FIELDS) {
+    if (columns.cardinality() > FileSurvey.MAX_FIELDS) {
       throw new CommandException("A sheet has over %d columns.".formatted(FileSurvey.MAX_FIELDS));
     }
-    return extent;
+    return new Extent(columns, merged, linked);
   }
 
   void read(WorkbookParts parts, String task, Consumer<FileRow> sink) throws IOException {
     sink.accept(new FileRow.Note(note));
+    if (!extent.linked().isEmpty()) {
+      sink.accept(
+          new FileRow.Note(
+              "A link, such as that in %s, is loaded as its cell's text, not as its address."
+                  .formatted(Quote.of(extent.linked()))));
+    }
     // Names that the user gives go to the columns in order, empty ones too.
     var columns = (BitSet) extent.columns().clone();
     if (!shape.columns().isEmpty() && !columns.isEmpty()) {
@@ -102,6 +135,19 @@ final class Sheet {
               return table;
             })
         .finish();
+    // A program that cannot calculate stores 0 for every formula, and says so.
+    zeroResults.forEach(
+        (column, row) -> {
+          if (lookups.uncalculated() && !calculatedColumns.get(column)) {
+            throw noResult(row, column);
+          }
+        });
+  }
+
+  private static CommandException noResult(int row, int column) {
+    return new CommandException(
+        "The formula on line %d, column %d has no stored result; open the workbook in a spreadsheet program, recalculate it and save it."
+            .formatted(row, column + 1));
   }
 
   /** Stops after the last row. */
@@ -131,21 +177,27 @@ final class Sheet {
       throws XMLStreamException {
     long chars = 0;
     boolean hasValue = false;
+    boolean hidden = Workbook.isTrue(xml.attribute("hidden"));
     for (int column = -1; xml.nextChild(); ) {
       column = nextColumn(xml, column);
-      TextNode value = readCell(xml, row, column);
+      Cell value = readCell(xml, row, column);
       chars += value.textValue().length();
       if (chars > ListingFile.MAX_ROW_CHARS) {
         throw new CommandException("Line %d is larger than a listing may be.".formatted(row));
       }
-      if (!value.textValue().isEmpty()) {
-        hasValue = true;
+      hasValue |= !value.textValue().isEmpty();
+      if (!value.former().textValue().isEmpty()) {
         spans.put(
             column, new Span(value, row, extent.merged().getOrDefault(cell(row, column), row)));
       }
     }
-    if (hasValue) {
-      List<TextNode> cells = new ArrayList<>(used.length);
+    if (hasValue && hidden && shape.hiddenRows() == null) {
+      throw new CommandException(
+          "Line %d is hidden or filtered out; pass --hidden-rows to load such rows, or --no-hidden-rows to leave them out."
+              .formatted(row));
+    }
+    if (hasValue && (!hidden || Boolean.TRUE.equals(shape.hiddenRows()))) {
+      List<Cell> cells = new ArrayList<>(used.length);
       for (int column : used) {
         Span span = spans.get(column);
         if (span == null || span.lastRow() < row) {
@@ -158,39 +210,55 @@ final class Sheet {
           cells.add(span.value());
         }
       }
-      table.add(row, cells, null);
+      boolean changed = cells.stream().anyMatch(cell -> !cell.equals(cell.former()));
+      List<Cell> former = changed ? cells.stream().map(Cell::former).toList() : null;
+      table.add(row, cells, former, totals.get(row));
     }
   }
 
-  private TextNode readCell(Xml xml, int row, int column) throws XMLStreamException {
+  private Cell readCell(Xml xml, int row, int column) throws XMLStreamException {
     String type = xml.attribute("t");
     String style = xml.attribute("s");
-    String stored = "";
-    boolean formula = false;
+    String stored = null;
+    String formula = null;
     while (xml.nextChild()) {
       switch (xml.name()) {
         case "v" -> stored = SharedStrings.unescape(xml.text()).strip();
         case "is" -> stored = SharedStrings.richText(xml).strip();
-        default -> {
-          formula |= xml.name().equals("f");
-          xml.skip();
-        }
+        case "f" -> formula = xml.text();
+        default -> xml.skip();
       }
     }
-    if (stored.isEmpty()) {
-      if (formula && !type.equals("str")) {
-        throw new CommandException(
-            "The formula on line %d, column %d has no stored result; open the workbook in a spreadsheet program and save it."
-                .formatted(row, column + 1));
+    if (formula != null) {
+      if (sumsUp(formula, row, column)) {
+        totals.set(row);
+      } else if (stored == null || (stored.isEmpty() && !type.equals("str"))) {
+        throw noResult(row, column);
+      } else if (!stored.equals("0") || type.equals("s")) {
+        calculatedColumns.set(column);
+      } else if (!totals.get(row)) {
+        zeroResults.putIfAbsent(column, row);
       }
+    }
+    if (stored == null || stored.isEmpty()) {
       return EMPTY;
     }
     return switch (type) {
-      case "s" -> TextNode.valueOf(lookups.strings().get(Integer.parseInt(stored)).strip());
-      case "b" -> TextNode.valueOf(String.valueOf(stored.equals("1") || stored.equals("true")));
+      case "s" -> new Cell(lookups.strings().get(Integer.parseInt(stored)).strip(), Cell.Type.TEXT);
+      case "b" -> new Cell(String.valueOf(Workbook.isTrue(stored)), Cell.Type.OTHER);
+      case "e" -> new Cell("", Cell.Type.OTHER, new Cell(stored, Cell.Type.TEXT));
       case "", "n" -> format(style).spell(stored, lookups.from1904());
-      default -> TextNode.valueOf(stored);
+      default -> new Cell(stored, Cell.Type.TEXT);
     };
+  }
+
+  /** Whether the formula sums up cells above it in its own column. */
+  private static boolean sumsUp(String formula, int row, int column) {
+    Matcher sum = SUM.matcher(formula.replace("$", ""));
+    return sum.matches()
+        && column(sum.group(1)) == column
+        && column(sum.group(2)) == column
+        && row(sum.group(2)) < row;
   }
 
   private CellFormat format(String style) {
@@ -219,9 +287,9 @@ final class Sheet {
     return column - 1;
   }
 
-  /** 7 for B7. */
-  private static int row(String place) {
-    return Integer.parseInt(place.replaceFirst("^\\D*", ""));
+  /** 7 for B7, and for A1:B7. */
+  static int row(String place) {
+    return Integer.parseInt(place.replaceFirst("^(.*:)?\\D*", ""));
   }
 
   private static long cell(int row, int column) {

@@ -14,12 +14,17 @@ import org.jspecify.annotations.Nullable;
 final class TableRows {
   private static final Pattern TOTALS =
       Pattern.compile("(?i)((grand|sub)[ -]?)?(totals?|totale|totaal|sum|summe|gesamt|average):?");
+  private static final Pattern RULE = Pattern.compile("[-=]{2,}");
   private static final Pattern WORD = Pattern.compile("\\p{L}{4}");
 
   /** How many rows the first is compared with, to tell whether it is the headings. */
   private static final int SAMPLE_ROWS = 50;
 
-  private record Line(long number, List<TextNode> values, @Nullable List<TextNode> escaped) {
+  private record Line(
+      long number,
+      List<? extends TextNode> values,
+      @Nullable List<? extends TextNode> former,
+      boolean totals) {
     List<String> cells() {
       return values.stream().map(TextNode::textValue).toList();
     }
@@ -43,13 +48,18 @@ final class TableRows {
   /**
    * Takes a row that has a value.
    *
-   * @param escaped the cells of a dump's row with their escapes left in
+   * @param former the cells for {@link FileRow.Listing#written}, if they are others
+   * @param totals whether the file says that it is a row of totals
    */
-  void add(long line, List<TextNode> cells, @Nullable List<TextNode> escaped) {
+  void add(
+      long line,
+      List<? extends TextNode> cells,
+      @Nullable List<? extends TextNode> former,
+      boolean totals) {
     if (names.isEmpty() && sample.isEmpty()) {
       headingsLine = line;
     }
-    take(new Line(line, cells, escaped));
+    take(new Line(line, cells, former, totals));
   }
 
   /** It is 0 before the first row, and if the user named the columns. */
@@ -98,17 +108,29 @@ final class TableRows {
       return new FileRow.Unreadable(
           line, "%d cells under %d headings".formatted(cells.size(), names.size()));
     }
-    if (isTotals(cells)) {
+    List<String> filled = cells.stream().filter(cell -> !cell.isEmpty()).toList();
+    if (row.totals() || isTotals(filled)) {
       return new FileRow.Unreadable(line, "it looks like a row of totals; remove it from the file");
     }
     if (repeatsHeadings(names, cells)) {
       return new FileRow.Unreadable(line, "it repeats the headings; remove it from the file");
     }
-    ObjectNode escaped = row.escaped() == null ? null : fields(row.escaped());
-    return new FileRow.Listing(line, fields(row.values()), null, null, null, "", escaped);
+    if (!shape.noNotices() && isDecoration(filled)) {
+      return new FileRow.Unreadable(
+          line,
+          "it looks like a banner, a footnote or a rule; remove it from the file, or pass --no-notices");
+    }
+    ObjectNode former = row.former() == null ? null : fields(row.former());
+    return new FileRow.Listing(line, fields(row.values()), null, null, null, "", former);
   }
 
-  private ObjectNode fields(List<TextNode> cells) {
+  /** A lone text across a table, or dashes in every column. */
+  private boolean isDecoration(List<String> filled) {
+    return (filled.size() == 1 && names.size() > 2 && WORD.matcher(filled.getFirst()).find())
+        || filled.stream().allMatch(cell -> RULE.matcher(cell).matches());
+  }
+
+  private ObjectNode fields(List<? extends TextNode> cells) {
     ObjectNode fields = ClientJson.object();
     for (int column = 0; column < names.size(); column++) {
       if (!cells.get(column).textValue().isEmpty()) {
@@ -132,8 +154,7 @@ final class TableRows {
   }
 
   /** A label such as "Total" with no words beside it. A company of that name has a job title. */
-  private static boolean isTotals(List<String> cells) {
-    List<String> filled = cells.stream().filter(cell -> !cell.isEmpty()).toList();
+  private static boolean isTotals(List<String> filled) {
     return TOTALS.matcher(filled.getFirst()).matches()
         && filled.stream().skip(1).noneMatch(cell -> WORD.matcher(cell).find());
   }

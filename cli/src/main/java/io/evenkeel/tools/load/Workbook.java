@@ -3,6 +3,7 @@ package io.evenkeel.tools.load;
 import io.evenkeel.runtime.CommandException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,8 +18,13 @@ final class Workbook {
   /** Of sheets, links or formats. Excel has at most 65,490 of the last. */
   private static final int MAX_ENTRIES = 100_000;
 
-  /** What the numbers in a sheet's cells stand for. */
-  record Lookups(SharedStrings strings, List<CellFormat> formats, boolean from1904) {}
+  /**
+   * What the numbers in a sheet's cells stand for.
+   *
+   * @param uncalculated whether the workbook says that its formulas' results are not up to date
+   */
+  record Lookups(
+      SharedStrings strings, List<CellFormat> formats, boolean from1904, boolean uncalculated) {}
 
   private record Link(String kind, String part) {}
 
@@ -27,6 +33,7 @@ final class Workbook {
   private final WorkbookParts parts;
   private final List<Tab> tabs = new ArrayList<>();
   private boolean from1904;
+  private boolean uncalculated;
 
   private Workbook(WorkbookParts parts) {
     this.parts = parts;
@@ -74,7 +81,31 @@ final class Workbook {
     String note =
         "The listings are the rows of the sheet %s%s."
             .formatted(Quote.of(tab.name()), others.isEmpty() ? "" : ", not of " + names(others));
-    return new Sheet(tab.part(), note, filled.firstEntry().getValue(), lookups(links), shape);
+    return new Sheet(
+        tab.part(), note, filled.firstEntry().getValue(), totals(tab), lookups(links), shape);
+  }
+
+  /** The rows that the sheet's tables declare as their totals. */
+  private BitSet totals(Tab tab) throws IOException {
+    var rows = new BitSet();
+    for (Link link : links(tab.part()).values()) {
+      if (link.kind().equals("table")) {
+        parts.read(
+            link.part(),
+            null,
+            xml -> {
+              if (xml.nextElement() && xml.attribute("totalsRowCount").equals("1")) {
+                rows.set(Math.min(Sheet.row(xml.attribute("ref")), Sheet.MAX_ROWS));
+              }
+              return rows;
+            });
+      }
+    }
+    return rows;
+  }
+
+  static boolean isTrue(String flag) {
+    return flag.equals("1") || flag.equals("true");
   }
 
   private Lookups lookups(Map<String, Link> links) throws IOException {
@@ -85,7 +116,8 @@ final class Workbook {
             ? SharedStrings.NONE
             : parts.read(strings.get(), null, SharedStrings::read),
         styles.isEmpty() ? List.of() : parts.read(styles.get(), null, this::readFormats),
-        from1904);
+        from1904,
+        uncalculated);
   }
 
   private static String names(List<Tab> tabs) {
@@ -95,7 +127,11 @@ final class Workbook {
   private List<Tab> readTabs(Xml xml, Map<String, Link> links) throws XMLStreamException {
     while (xml.nextElement()) {
       if (xml.name().equals("workbookPr")) {
-        from1904 |= List.of("1", "true").contains(xml.attribute("date1904"));
+        from1904 |= isTrue(xml.attribute("date1904"));
+      } else if (xml.name().equals("calcPr")) {
+        uncalculated =
+            isTrue(xml.attribute("fullCalcOnLoad"))
+                || List.of("0", "false").contains(xml.attribute("calcOnSave"));
       } else if (xml.name().equals("sheet")) {
         Link link = links.get(xml.attribute("id"));
         if (link == null) {
@@ -147,9 +183,11 @@ final class Workbook {
             String target = xml.attribute("Target");
             String path = target.startsWith("/") ? target.substring(1) : folder + target;
             String kind = FilenameUtils.getName(xml.attribute("Type"));
-            links.put(
-                xml.attribute("Id"),
-                new Link(kind, Objects.toString(FilenameUtils.normalize(path, true), "")));
+            if (!kind.equals("hyperlink")) { // A sheet may have one in every row.
+              links.put(
+                  xml.attribute("Id"),
+                  new Link(kind, Objects.toString(FilenameUtils.normalize(path, true), "")));
+            }
             requireFew(links.size());
           }
           return links;

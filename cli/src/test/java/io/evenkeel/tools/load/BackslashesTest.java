@@ -92,7 +92,8 @@ class BackslashesTest {
     Path file =
         Files.writeString(folder.resolve("table"), table.replace('/', '\\').replace('|', '\t'));
     var shape =
-        new Shape(null, null, 0, List.of(), false, null, escapes, List.of(), null, false, Map.of());
+        new Shape(
+            null, null, 0, List.of(), false, null, escapes, List.of(), null, false, null, Map.of());
     var texts = new ArrayList<String>();
     new ListingFile(file, StandardCharsets.UTF_8, shape)
         .read(

@@ -117,6 +117,7 @@ class ListingFileTest {
             List.of(),
             null,
             false,
+            null,
             Map.of());
 
     assertRefused(text, "--columns");
@@ -126,7 +127,8 @@ class ListingFileTest {
   @Test
   void headingsThatLookLikeValuesCanBeVouchedFor() throws IOException {
     var vouched =
-        new Shape(null, null, 0, List.of(), true, null, null, List.of(), null, false, Map.of());
+        new Shape(
+            null, null, 0, List.of(), true, null, null, List.of(), null, false, null, Map.of());
 
     assertThat(Sample.read(folder, "2023,2024\n5,6\n", vouched).rows())
         .containsExactly("2: {'2023':5,'2024':6}");
@@ -134,12 +136,12 @@ class ListingFileTest {
 
   private static Shape rowsIn(String... paths) {
     return new Shape(
-        null, null, 0, List.of(), false, null, null, List.of(paths), null, false, Map.of());
+        null, null, 0, List.of(), false, null, null, List.of(paths), null, false, null, Map.of());
   }
 
   private static Shape quotes(boolean enclose) {
     return new Shape(
-        null, null, 0, List.of(), false, enclose, null, List.of(), null, false, Map.of());
+        null, null, 0, List.of(), false, enclose, null, List.of(), null, false, null, Map.of());
   }
 
   private static String json(String text) {

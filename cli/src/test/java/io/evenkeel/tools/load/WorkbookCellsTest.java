@@ -1,10 +1,9 @@
 package io.evenkeel.tools.load;
 
-import static io.evenkeel.tools.load.Readings.writtenUnlessRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,7 +11,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A workbook loads as a spreadsheet program shows it, by what the file says of each cell. */
 class WorkbookCellsTest extends WorkbookFixture {
   @Test
-  @KnownBug(value = "night-shift-ends-in-1900", failsAt = "the end of the night shift")
   void aTimePastMidnightIsATimeOfDay() throws IOException {
     styles("<numFmt numFmtId='164' formatCode='hh:mm'/>", 0, 164);
     sheet(
@@ -36,8 +34,11 @@ class WorkbookCellsTest extends WorkbookFixture {
           0#" "##" "##" "##" "##      | 144556677 | 01 44 55 66 77
           [<=99999]00000;00000\\-0000 | 70305678  | 07030-5678
           "2030/"000                  | 8         | 2030/008
+          [<=99999]00000;00000\\-0000 | 7030      | 07030
+          \\0#########                | 71234567  | 071234567
+          000"/2030"                  | 8         | 008/2030
+          "A;"000                     | 8         | A;008
           """)
-  @KnownBug(value = "workbook-codes-lose-their-zeros", failsAt = "the code")
   void aCodeIsWhatItsCellShows(String format, String stored, String shown) throws IOException {
     styles(
         "<numFmt numFmtId='164' formatCode='%s'/>".formatted(format.replace("<", "&lt;")), 0, 164);
@@ -48,7 +49,6 @@ class WorkbookCellsTest extends WorkbookFixture {
   }
 
   @Test
-  @KnownBug(value = "workbook-errors-go-by-spelling", failsAt = "the type of pay")
   void anyErrorAmongNumbersIsNoValue() throws IOException {
     String start = HEADINGS + COOK + row(text("Vet"), number("140"));
     sheet("Jobs", start + row(text("Nurse"), "<c t='e'><v>#N/A</v></c>"));
@@ -61,22 +61,36 @@ class WorkbookCellsTest extends WorkbookFixture {
   }
 
   @Test
-  @KnownBug(value = "uncalculated-formulas-load-as-zero", failsAt = "the rows with a stand-in")
   void aFormulaThatWasNeverCalculatedIsNotZero() throws IOException {
     sheet("Jobs", HEADINGS + COOK + row(text("Chef"), "<c><f>B2*2</f><v>0</v></c>"));
     assertThat(read().rows()).hasSize(2);
 
     tabs += "<calcPr fullCalcOnLoad='1'/>";
 
-    assertThat(writtenUnlessRefused("formula", this::read))
-        .as("the rows with a stand-in")
-        .noneMatch(row -> row.contains("'pay':0"));
+    assertRefused(zip(), "formula on line 3, column 2");
   }
 
   @Test
-  @KnownBug(value = "totals-row-loads-as-a-listing", failsAt = "the listings")
+  void aZeroAmongOtherResultsIsOne() throws IOException {
+    String formulas = row(text("Chef"), "<c><f>1-1</f><v>0</v></c>");
+    sheet("Jobs", HEADINGS + formulas + row(text("Vet"), "<c><f>1+1</f><v>2</v></c>"));
+    tabs += "<calcPr fullCalcOnLoad='1'/>";
+
+    assertThat(read().rows()).hasSize(2).startsWith("2: {'title':'Chef','pay':0}");
+  }
+
+  @Test
+  void aFormulaOfTextNeedsAResultThoughThatMayBeEmpty() throws IOException {
+    sheet("Jobs", HEADINGS + COOK + row(text("Vet"), "<c t='str'><f>C1</f><v/></c>"));
+    assertThat(read().rows()).endsWith("3: {'title':'Vet'}");
+
+    sheet("Jobs", HEADINGS + COOK + row(text("Vet"), "<c t='str'><f>C1</f></c>"));
+    assertRefused(zip(), "formula on line 3");
+  }
+
+  @Test
   void aTablesRowOfTotalsIsNoListingInAnyLanguage() throws IOException {
-    String sum = "<c><f>SUBTOTAL(109,B2:B3)</f><v>42</v></c>";
+    String sum = "<c><f>SUBTOTAL(109,Jobs[Pay])</f><v>42</v></c>";
     sheet("Jobs", HEADINGS + COOK + row(text("Vet"), number("30")) + row(text("Ergebnis"), sum));
     parts.put("xl/_rels/Jobs.xml.rels", "<all>" + link("table", "table", "table.xml") + "</all>");
     parts.put("xl/table.xml", "<table ref='A1:B4' totalsRowCount='1'/>");
@@ -90,5 +104,59 @@ class WorkbookCellsTest extends WorkbookFixture {
     assertThat(read().rows())
         .startsWith("2: {'title':'Cook','pay':12}", "3: {'title':'Vet','pay':30}");
     assertThat(read().rows()).as("the listings").noneMatch(row -> row.startsWith("4: {"));
+  }
+
+  @Test
+  void aSumOfItsOwnColumnMakesARowOfTotals() throws IOException {
+    sheet(
+        "Jobs",
+        HEADINGS
+            + COOK
+            + row(text("Vet"), "<c><f>SUM(C1:C2)</f><v>30</v></c>")
+            + row(text("Yhteensä"), "<c><f>SUM($B$2:B3)</f><v>42</v></c>"));
+
+    assertThat(read().rows()).hasSize(3).contains("3: {'title':'Vet','pay':30}");
+    assertThat(read().rows().getLast()).contains("row of totals");
+  }
+
+  @Test
+  void aBannerIsNoListing() throws IOException {
+    String cook = row(text("Cook"), number("12"), text("York"));
+    sheet("Jobs", row(text("Title"), text("Pay"), text("City")) + row(text("North")) + cook + cook);
+
+    assertThat(read().rows().getFirst()).startsWith("2: it looks like a banner");
+  }
+
+  @Test
+  void hiddenRowsAreAskedAbout() throws IOException {
+    sheet("Jobs", HEADINGS + COOK.replace("<row>", "<row hidden='1'>") + COOK);
+    assertRefused(zip(), "Line 2", "--hidden-rows", "--no-hidden-rows");
+
+    hiddenRows = true;
+    assertThat(read().rows()).hasSize(2);
+    hiddenRows = false;
+    assertThat(read().rows()).containsExactly("3: {'title':'Cook','pay':12}");
+  }
+
+  @Test
+  void aCellsTypeSaysWhetherALastZeroMatters() throws IOException {
+    styles("", 0, 2);
+    sheet(
+        "Jobs",
+        row(text("Title"), text("Unit"), text("Factor"))
+            + row(text("Cook"), text("5.10"), styled(1, "5.1"))
+            + row(text("Vet"), text("5.11"), number("5.125")));
+
+    assertThat(read().types()).containsEntry("unit", "keyword").containsEntry("factor", "double");
+  }
+
+  @Test
+  void aCodeInAFieldOfNumbersIsItsNumber() throws IOException {
+    styles("<numFmt numFmtId='164' formatCode='0#\\ ##\\ ##'/>", 0, 164);
+    sheet("Jobs", HEADINGS + row(text("Cook"), styled(1, "12345")));
+    var asNumber = new FieldPlan.Choices(Map.of("pay", "long"), null, null);
+
+    assertThat(Sample.read(folder, zip(), asNumber).rows())
+        .containsExactly("2: {'title':'Cook','pay':12345}");
   }
 }

@@ -27,6 +27,7 @@ abstract class WorkbookFixture {
   final Map<String, String> parts = new LinkedHashMap<>();
   String tabs = "";
   String links = link("strings", "sharedStrings", "/xl/strings.xml");
+  Boolean hiddenRows;
   int level = Deflater.DEFAULT_COMPRESSION;
 
   void sheet(String name, String rows, String... merged) {
@@ -95,7 +96,18 @@ abstract class WorkbookFixture {
   Sample read(int skipLines, String sheet) throws IOException {
     var shape =
         new Shape(
-            null, null, skipLines, List.of(), false, null, null, List.of(), sheet, false, Map.of());
+            null,
+            null,
+            skipLines,
+            List.of(),
+            false,
+            null,
+            null,
+            List.of(),
+            sheet,
+            false,
+            hiddenRows,
+            Map.of());
     return Sample.read(folder, zip(), Sample.NO_CHOICES, shape);
   }
 

@@ -36,7 +36,7 @@ class WorkbookTest extends WorkbookFixture {
 
     assertThat(read().types()).isEqualTo(csv.types()).containsEntry("grade", "keyword");
     assertThat(read().rows())
-        .containsExactly(csv.rows().getFirst(), "3: {'title':'Cook','grade':'5.9','pay':null}");
+        .containsExactly(csv.rows().getFirst(), "3: {'title':'Cook','grade':'5.9'}");
     assertThat(Sample.read(folder, XmlFeedTest.gzip(zip()), Sample.NO_CHOICES)).isEqualTo(read());
   }
 
@@ -58,6 +58,10 @@ class WorkbookTest extends WorkbookFixture {
           0%                      | 0.8                 | 0.8
           0.0 USD                 | 45322               | 45322
           mm:ss.0                 | 0.75                | 18:00
+          0"/10"                  | 7                   | 7
+          #\\ ##0\\ "kr"           | 45000               | 45000
+          # ?/?                   | 3                   | 3
+          hh:mm                   | 45322.75            | 2024-01-31T18:00:00
           0.00E+00                | 1200                | 1200
           [$-409]d\\-mmm\\-yy;@   | 45322               | 2024-01-31
           dd/mm/yyyy              | 45322.395833333336  | 2024-01-31T09:30:00

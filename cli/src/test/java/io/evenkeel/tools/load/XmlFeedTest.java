@@ -232,7 +232,18 @@ class XmlFeedTest {
   private List<FileRow> read(byte[] feed, Charset encoding, String... paths) throws IOException {
     var shape =
         new Shape(
-            null, null, 0, List.of(), false, null, null, List.of(paths), null, false, Map.of());
+            null,
+            null,
+            0,
+            List.of(),
+            false,
+            null,
+            null,
+            List.of(paths),
+            null,
+            false,
+            null,
+            Map.of());
     var rows = new ArrayList<FileRow>();
     new ListingFile(Files.write(folder.resolve("feed"), feed), encoding, shape).read("", rows::add);
     return rows;
