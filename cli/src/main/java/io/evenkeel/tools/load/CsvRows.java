@@ -11,57 +11,34 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
 /** Reads a table that is written as text. */
 final class CsvRows {
-  /** How MySQL and PostgreSQL write "no value". */
-  private static final String NULL = "\\N";
+  /** What ends a table's rows in pg_dump's SQL. */
+  private static final List<String> END_OF_COPY = List.of("\\.");
 
-  private final Shape shape;
-  private final char separator;
-  private final boolean escapes;
-  private final Consumer<FileRow> sink;
+  private CsvRows() {}
 
-  CsvRows(Shape shape, char separator, boolean escapes, Consumer<FileRow> sink) {
-    this.shape = shape;
-    this.separator = separator;
-    this.escapes = escapes;
-    this.sink = sink;
-  }
-
-  void read(BufferedReader text, long skipped) throws IOException {
-    CSVFormat format =
-        CSVFormat.RFC4180
-            .builder()
-            .setDelimiter(separator)
-            .setIgnoreSurroundingSpaces(!escapes) // It would take a last \n for a space.
-            .setEscape(escapes ? Character.valueOf('\\') : null)
-            .setQuote(
-                Boolean.FALSE.equals(shape.quotes()) ? null : CSVFormat.RFC4180.getQuoteCharacter())
-            .get();
-    var quoting = new Quoting(separator, shape.columns().size());
-    var table = new TableRows(shape, separator, sink);
-    String none = escapes ? RareEscapes.NULL : NULL;
+  static void read(
+      BufferedReader text, long skipped, Dialect dialect, Shape shape, Consumer<FileRow> sink)
+      throws IOException {
+    var table = new TableRows(shape, dialect.separator(), sink);
     long line = skipped + 1;
-    try (CSVParser parser = format.parse(escapes ? new RareEscapes(text, separator) : text)) {
+    boolean ended = false;
+    try (CSVParser parser = dialect.parse(text)) {
       for (CSVRecord record : parser) {
-        long next = skipped + parser.getCurrentLineNumber() + 1;
-        List<String> written = record.toList();
-        if (!written.stream().allMatch(cell -> cell.isBlank() || cell.equals(none))) {
-          // An escaped line break has swallowed no row.
-          if (!escapes || next > line + 1) {
-            quoting.add(line, written);
+        List<String> values = record.stream().map(cell -> value(cell, dialect)).toList();
+        if (!values.stream().allMatch(String::isBlank)) {
+          if (ended) {
+            throw sqlRefusal();
           }
-          table.add(
-              line,
-              cells(written, none, UnaryOperator.identity()),
-              escapes ? cells(written, none, Backslashes::escape) : null,
-              false);
+          ended = record.size() == 1 && record.toList().equals(END_OF_COPY);
+          List<TextNode> escaped = dialect.escapes() ? cells(values, Dialect::escape) : null;
+          table.add(line, cells(values, UnaryOperator.identity()), escaped, false);
         }
-        line = next;
+        line = skipped + parser.getCurrentLineNumber() + 1;
       }
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CSVException) {
@@ -72,19 +49,20 @@ final class CsvRows {
       }
       throw e.getCause();
     }
-    if (shape.quotes() == null) {
-      quoting.requireOneReading();
-    }
     table.finish();
   }
 
-  /** {@code none} is how a cell with no value is written. */
-  private static List<TextNode> cells(
-      List<String> written, String none, UnaryOperator<String> spelling) {
-    return written.stream()
-        .map(
-            cell -> TextNode.valueOf(cell.strip().equals(none) ? "" : spelling.apply(cell).strip()))
-        .toList();
+  static CommandException sqlRefusal() {
+    return new CommandException(
+        "The file looks like SQL, which cannot be loaded; export one table with PostgreSQL's COPY ... TO or MySQL's SELECT ... INTO OUTFILE, or pass --skip-lines if it only starts with a comment.");
+  }
+
+  private static String value(String cell, Dialect dialect) {
+    return cell.strip().equals(Dialect.NULL) ? "" : dialect.unescape(cell);
+  }
+
+  private static List<TextNode> cells(List<String> values, UnaryOperator<String> spelling) {
+    return values.stream().map(value -> TextNode.valueOf(spelling.apply(value).strip())).toList();
   }
 
   /** The commonest of the usual separators in the headings, outside quotes. */

@@ -155,7 +155,8 @@ final class Headings {
     boolean unlikeItsColumn =
         (!values.isEmpty() && values.stream().allMatch(Headings::isTyped))
             || (isIdentifier(cell) && values.stream().noneMatch(Headings::isIdentifier));
-    boolean usual = NameWords.of(cell).allMatch(USUAL_WORDS::contains);
+    boolean usual =
+        !fieldName(cell).isEmpty() && NameWords.of(cell).allMatch(USUAL_WORDS::contains);
     return unlikeItsColumn || usual ? 1 : 0;
   }
 

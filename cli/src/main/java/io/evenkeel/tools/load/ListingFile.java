@@ -3,7 +3,9 @@ package io.evenkeel.tools.load;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
+import io.evenkeel.tools.client.ClientJson;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,8 +60,8 @@ final class ListingFile {
   private final @Nullable Charset encoding;
   private final Shape shape;
 
-  /** Those of a table, once it has been scanned. */
-  private @Nullable Backslashes backslashes;
+  /** That of a table, once it has been scanned. */
+  private @Nullable Dialect dialect;
 
   /** That of XML, likewise. */
   private @Nullable XmlOutline outline;
@@ -219,28 +222,34 @@ final class ListingFile {
     }
     char found = declared ? first.charAt(4) : CsvRows.separatorOf(first);
     char separator = Objects.requireNonNullElse(shape.separator(), found);
-    Boolean escapes = shape.escapes();
-    if (escapes == null) {
-      Backslashes scanned = backslashes(separator);
-      escapes = scanned.areEscapes();
-      scanned.note().ifPresent(sink);
+    if (dialect == null) {
+      DialectSurvey signs = signs(separator, declared);
+      ObjectNode answers = ClientJson.object();
+      Optional.ofNullable(shape.quotes()).ifPresent(given -> answers.put("quotes", given));
+      Optional.ofNullable(shape.escapes()).ifPresent(given -> answers.put("escapes", given));
+      dialect = signs.settle(answers);
+      signs.note(dialect).filter(_ -> shape.escapes() == null).ifPresent(sink);
     }
-    new CsvRows(shape, separator, escapes, sink).read(text, skipped + (declared ? 1 : 0));
+    CsvRows.read(text, skipped + (declared ? 1 : 0), dialect, shape, sink);
   }
 
-  /** They decide where cells end, so the whole table is scanned before any is read. */
-  private Backslashes backslashes(char separator) throws IOException {
-    if (backslashes == null) {
-      backslashes =
-          open(
-              Files.newInputStream(path),
-              (text, skipped) -> Backslashes.scan(text, separator, skipped));
-    }
-    return backslashes;
+  private DialectSurvey signs(char separator, boolean declared) throws IOException {
+    DialectSurvey.Table table =
+        reading ->
+            open(
+                Files.newInputStream(path),
+                (text, skipped) -> {
+                  reading.from(text, declared && text.readLine() != null ? skipped + 1 : skipped);
+                  return text;
+                });
+    return new DialectSurvey(table, separator, shape.columns().size());
   }
 
   private static Format formatOf(String firstLine) {
     String start = firstLine.strip();
+    if (start.matches("--( .*)?|/\\*.*")) {
+      throw CsvRows.sqlRefusal();
+    }
     if (start.startsWith("```") || start.startsWith("//") || start.startsWith("<")) {
       throw new CommandException(
           "The file starts with %s, which is not JSON, CSV or XML; try --skip-lines or --format."

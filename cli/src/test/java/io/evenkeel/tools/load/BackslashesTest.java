@@ -83,6 +83,15 @@ class BackslashesTest {
   }
 
   @Test
+  void escapesOutlastTheEndsOfBuffers() throws IOException {
+    String row = "2|a//b\r/\nc/|d/n/ne|1\r\n";
+
+    assertThat(texts(DUMP + row.repeat(20_000), null))
+        .hasSize(20_001)
+        .containsOnly("Cook", "a\\b\r\nc\td\n\ne");
+  }
+
+  @Test
   void aQuoteSwallowsNoRowsOfADump() {
     assertThatThrownBy(() -> texts(DUMP + "2|\"We/nput|1\n3|Lunch|1\n4|27\"|1\n", null))
         .hasMessageContaining("--no-quotes");
