@@ -89,7 +89,7 @@ final class Definitions {
     ObjectNode own = ClientJson.object();
     mapping.forEachEntry(own::set);
     own.remove("properties");
-    IdTypes.removeFrom(own);
+    FeedRecord.removeFrom(own);
     mapping.optional("dynamic").ifPresent(dynamic -> own.put("dynamic", dynamic.asText()));
     return own.path("type").asText().equals("object") ? own.without("type") : own;
   }

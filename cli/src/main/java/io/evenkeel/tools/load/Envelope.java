@@ -10,7 +10,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Tells whether a JSON file's objects are listings, or wrap them as an API's reply does: {@code
@@ -82,6 +84,30 @@ final class Envelope {
 
   static boolean isNamedLikeList(String path) {
     return LIST_NAMES.contains(NameWords.last(path));
+  }
+
+  /** The keys of a file's first object, by which the pages of one feed are known. */
+  static String outerKeys(String start) throws IOException {
+    var keys = new TreeSet<String>();
+    try (JsonParser parser = JsonRows.EXACT.createParser(start)) {
+      while (parser.nextToken() == JsonToken.START_ARRAY) {
+        // Pages may be in an array.
+      }
+      while (parser.nextToken() == JsonToken.FIELD_NAME) {
+        keys.add(parser.currentName());
+        parser.nextToken();
+        parser.skipChildren();
+      }
+    } catch (JacksonException cutOrBroken) {
+      // The reader of rows says what is wrong.
+    }
+    return String.join("\n", keys);
+  }
+
+  /** Whether the text has each key of a value of {@code --rows}. */
+  static boolean names(String start, String rows) {
+    return Stream.of(rows.split("[.*]", -1))
+        .allMatch(key -> key.isEmpty() || start.contains('"' + key + '"'));
   }
 
   /**

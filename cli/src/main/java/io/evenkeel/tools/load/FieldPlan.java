@@ -104,7 +104,10 @@ final class FieldPlan {
     return new Converter(fields, dateOrder(types), Converter.Rules.STORED);
   }
 
-  /** Each of the file's fields with its type in {@link IdTypes}, or else with its present one. */
+  /**
+   * Each of the file's fields with its type in {@link FeedRecord#idTypes}, or else with its present
+   * one.
+   */
   Map<String, String> idTypes(Map<String, String> recorded) {
     var idTypes = new LinkedHashMap<String, String>();
     for (String path : surveyed.keySet()) {
@@ -235,7 +238,7 @@ final class FieldPlan {
     return mapping.has("dynamic") ? mapping.path("dynamic").asText().equals("true") : inherited;
   }
 
-  private static String typeOf(JsonNode mapping) {
+  static String typeOf(JsonNode mapping) {
     return mapping.path("enabled").asBoolean(true)
         ? mapping.path("type").asText("object")
         : FieldSurvey.UNINDEXED;

@@ -6,10 +6,10 @@ import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.tools.client.Terminal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +22,7 @@ final class FileSurvey implements Consumer<FileRow> {
   private final List<String> notes = new ArrayList<>();
   private FileRow.Columns columns = new FileRow.Columns(List.of(), List.of(), ',');
   private Set<String> extensions = Set.of();
+  private final Set<String> respelled = new HashSet<>();
   private long listings;
   private long withIds;
   private long deleted;
@@ -44,6 +45,7 @@ final class FileSurvey implements Consumer<FileRow> {
           origin = listing.origin();
           hasHits = hasHits || listing.stored() != null;
           addFields(listing, "", listing.fields());
+          addRespelled(listing);
         }
       }
       case FileRow.Unreadable bad -> {
@@ -116,48 +118,37 @@ final class FileSurvey implements Consumer<FileRow> {
     return withIds < listings;
   }
 
-  /** Whether the columns, if any, would have the same names in an index with these fields. */
-  boolean hasNamesFor(Map<String, JsonNode> mapped) {
-    return Headings.fieldNames(columns.headings(), mapped).equals(columns.fields());
-  }
-
   /** Whether it is a table with semicolons, as spreadsheets write where decimals have commas. */
   boolean hasSemicolons() {
     return columns.separator() == ';';
   }
 
-  /**
-   * An extension's field that has a likelier name for an id than the feed's own, if there is one.
-   * It may be the employer's id, but release 0.3.0 picked it.
-   */
-  @Nullable String passedOverId() {
-    String likeliest = Ids.guessed(fields().keySet()).guessedField();
-    return Objects.equals(likeliest, ownIds().guessedField()) ? null : likeliest;
+  /** Whether XML has the field in another namespace than its listings. */
+  boolean isExtension(String field) {
+    return extensions.contains(field);
   }
 
-  /** The field that is picked in place of a {@link #passedOverId}. */
-  String ownIdField() {
-    return Objects.requireNonNull(ownIds().guessedField());
-  }
-
-  private Ids ownIds() {
-    Ids own =
-        Ids.guessed(fields().keySet().stream().filter(name -> !extensions.contains(name)).toList());
-    return own.guessedField() == null ? Ids.guessed(fields().keySet()) : own;
-  }
-
-  /** Throws if the guess would pass over a new table's {@code _id} column. */
-  Ids guessIds(boolean sameFeed) {
-    Ids ids = ownIds();
+  /** Whether it is a table with an {@code _id} column, other than that field. */
+  boolean hasIdColumnBeside(String field) {
     int own = columns.headings().indexOf(Ids.OWN);
-    if (!sameFeed
-        && own >= 0
-        && has(columns.fields().get(own))
-        && !columns.fields().get(own).equals(ids.guessedField())) {
-      throw new CommandException(
-          "The table has an _id column and another of ids; pass --id-field _id, or --same-feed for the ids that earlier loads gave it.");
+    return own >= 0 && has(columns.fields().get(own)) && !columns.fields().get(own).equals(field);
+  }
+
+  /** Whether an earlier release read some value of the field otherwise. */
+  boolean isRespelled(String field) {
+    return respelled.contains(field);
+  }
+
+  private void addRespelled(FileRow.Listing row) {
+    if (row.former() != null) {
+      row.former()
+          .forEachEntry(
+              (name, value) -> {
+                if (!value.asText().equals(row.fields().path(name).asText())) {
+                  respelled.add(name);
+                }
+              });
     }
-    return ids;
   }
 
   /** Finds a field by its heading in a table, by its name, or by another spelling of that. */

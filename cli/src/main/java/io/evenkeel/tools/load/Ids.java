@@ -56,6 +56,7 @@ final class Ids {
   private final @Nullable String field;
   private final Choice choice;
   private final TakenIds ofContent = new TakenIds();
+  private Map<String, String> respelled = Map.of();
 
   private Ids(@Nullable String field, Choice choice) {
     this.field = field;
@@ -77,16 +78,22 @@ final class Ids {
     return new Ids(null, Choice.CONTENT);
   }
 
-  /** From a field with a usual name if there is one, and otherwise from the content. */
-  static Ids guessed(Collection<String> fields) {
-    for (String usual : USUAL_NAMES) {
-      for (String field : fields) {
-        if (isSpellingOf(usual, field)) {
-          return new Ids(field, Choice.GUESSED);
-        }
-      }
-    }
-    return new Ids(null, Choice.GUESSED);
+  /** From a field that the user did not vouch for, or from the content if its name is empty. */
+  static Ids guessed(String field) {
+    return new Ids(field.isEmpty() ? null : field, Choice.GUESSED);
+  }
+
+  /** Takes the result of {@link RespelledIds#find}, and returns itself. */
+  Ids keeping(Map<String, String> formerSpellings) {
+    respelled = formerSpellings;
+    return this;
+  }
+
+  static @Nullable String likeliest(Collection<String> fields) {
+    return USUAL_NAMES.stream()
+        .flatMap(usual -> fields.stream().filter(field -> isSpellingOf(usual, field)))
+        .findFirst()
+        .orElse(null);
   }
 
   static boolean isUsualName(String field) {
@@ -128,7 +135,9 @@ final class Ids {
       return null;
     }
     Matcher whole = WHOLE_FLOAT.matcher(id);
-    return new Id(whole.matches() ? whole.group(1) : id, choice == Choice.GUESSED);
+    return new Id(
+        whole.matches() ? whole.group(1) : respelled.getOrDefault(id, id),
+        choice == Choice.GUESSED);
   }
 
   /** Whether the row is refused if it states no id. */

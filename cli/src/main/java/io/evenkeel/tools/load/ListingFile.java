@@ -3,6 +3,7 @@ package io.evenkeel.tools.load;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.ClientJson;
@@ -17,9 +18,11 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -56,20 +59,36 @@ final class ListingFile {
     T from(BufferedReader text, long skipped) throws IOException;
   }
 
+  private record XmlFeed(XmlOutline document, List<XmlOutline> listings, XmlFields fields) {}
+
   private final Path path;
   private final @Nullable Charset encoding;
   private final Shape shape;
+  private final FeedRecord record;
+  private final Supplier<XmlFields> xmlFields;
 
   /** That of a table, once it has been scanned. */
   private @Nullable Dialect dialect;
 
   /** That of XML, likewise. */
-  private @Nullable XmlOutline outline;
+  private @Nullable XmlFeed feed;
 
   /** That of a workbook, likewise. */
   private @Nullable Sheet sheet;
 
   ListingFile(Path path, @Nullable Charset encoding, Shape shape) {
+    this(path, encoding, shape, FeedRecord.empty(), () -> new XmlFields(shape.mapped(), Map.of()));
+  }
+
+  /** The record settles what the shape leaves open, and gains what the file settles. */
+  ListingFile(
+      Path path,
+      @Nullable Charset encoding,
+      Shape shape,
+      FeedRecord record,
+      Supplier<XmlFields> xmlFields) {
+    this.record = record;
+    this.xmlFields = xmlFields;
     this.path = path;
     this.encoding = encoding;
     this.shape = shape;
@@ -77,10 +96,6 @@ final class ListingFile {
 
   Path path() {
     return path;
-  }
-
-  Shape shape() {
-    return shape;
   }
 
   /** As {@link #read}, but the sink runs on another thread, while the next rows are parsed. */
@@ -134,16 +149,25 @@ final class ListingFile {
   }
 
   private void readXml(String task, String before, Consumer<FileRow> sink) throws IOException {
-    XmlOutline document =
-        outline == null ? openXml(Files.newInputStream(path), before, XmlOutline::of) : outline;
-    outline = document;
+    if (feed == null) {
+      XmlOutline document = openXml(Files.newInputStream(path), before, XmlOutline::of);
+      List<XmlOutline> listings = XmlListings.find(document, shape.rows(), record);
+      XmlFields fields = xmlFields.get();
+      listings.forEach(listing -> fields.add(listing, record));
+      feed = new XmlFeed(document, listings, fields);
+    }
+    XmlFeed known = feed;
+    boolean trusted = shape.noNotices() || known.listings().stream().allMatch(XmlListings::isJob);
+    var notices = new Notices(sink);
     openXml(
         Progress.reading(task, path),
         before,
         xml -> {
-          XmlRows.read(xml, document, shape.rows(), sink);
-          return document;
+          new XmlRows(xml, known.listings(), known.fields(), trusted ? sink : notices)
+              .read(known.document());
+          return known;
         });
+    notices.finish();
   }
 
   /** Closes the file. */
@@ -198,9 +222,21 @@ final class ListingFile {
   private void readJson(
       BufferedReader text, String start, Format format, long skipped, Consumer<FileRow> sink)
       throws IOException {
-    boolean detected = shape.rows().isEmpty();
-    List<String> rows =
-        detected ? List.of(Envelope.find(start, start.length() < MAX_ROW_CHARS)) : shape.rows();
+    ObjectNode known = record.section("json_rows").withObjectProperty(Envelope.outerKeys(start));
+    List<String> earlier = known.path("rows").valueStream().map(JsonNode::asText).toList();
+    List<String> rows = shape.rows();
+    if (!rows.isEmpty()) {
+      known.put("given", true);
+    } else if (!earlier.isEmpty() && earlier.stream().allMatch(one -> Envelope.names(start, one))) {
+      rows = earlier;
+    } else {
+      rows = List.of(Envelope.find(start, start.length() < MAX_ROW_CHARS));
+      known.removeAll();
+    }
+    boolean detected = !known.has("given");
+    if (!detected || !rows.contains(Envelope.NONE)) {
+      rows.forEach(known.putArray("rows")::add);
+    }
     if (!rows.contains(Envelope.NONE)) {
       sink.accept(new FileRow.Note("The listings are the objects in " + Quote.all(rows) + "."));
       OtherLists others = JsonRows.readDocument(text, rows, skipped, sink);

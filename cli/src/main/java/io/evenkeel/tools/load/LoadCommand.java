@@ -17,6 +17,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,7 @@ public final class LoadCommand implements Callable<Integer> {
       paramLabel = "FIELD",
       description =
           "The field with each listing's id. Of rows with the same id, the last wins. "
-              + "Default: one with a name such as id or job_id.")
+              + "Default: as in earlier loads, or else one with a name such as id or job_id.")
   private @Nullable String idField;
 
   @Option(
@@ -123,7 +124,8 @@ public final class LoadCommand implements Callable<Integer> {
       paramLabel = "FIELD",
       description =
           "A JSON field that holds listings, such as data.jobs or data.*, or . for none. "
-              + "In XML, a listing's element. It may be repeated. Default: detected.")
+              + "In XML, a listing's element or table. It may be repeated. "
+              + "Default: as in earlier loads, or else detected.")
   private List<String> rows = new ArrayList<>();
 
   @Option(names = "--sheet", paramLabel = "NAME", description = "Default: a workbook's only one.")
@@ -162,8 +164,13 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(names = "--parallel", paramLabel = "N", description = "Requests in flight. Default: 6.")
   private int parallel = 6;
 
-  /** Set if the index has ids from a field that is no longer picked. */
-  private @Nullable String earlierIdField;
+  /** How the index's feeds were read before, and how this file is. */
+  private FeedRecord record = FeedRecord.empty();
+
+  /** The field that gives the ids, or nothing. */
+  private String idPath = "";
+
+  private Map<String, String> respelledIds = Map.of();
 
   @Override
   public Integer call() throws IOException {
@@ -194,7 +201,8 @@ public final class LoadCommand implements Callable<Integer> {
     return 0;
   }
 
-  private ListingFile file(JsonNode definition) {
+  /** The index is null if it has no listings. */
+  private ListingFile file(JsonNode definition, @Nullable TargetIndex index) {
     Map<String, JsonNode> mapped = Mappings.fieldsOf(definition.path("mappings"));
     return new ListingFile(
         path,
@@ -211,12 +219,25 @@ public final class LoadCommand implements Callable<Integer> {
             sheet,
             noNotices,
             hiddenRows,
-            mapped));
+            mapped),
+        record,
+        () -> {
+          var known = new HashMap<>(mapped);
+          if (index != null && definition.findValuesAsText("dynamic").contains("false")) {
+            index.storedFields().forEach(known::putIfAbsent);
+          }
+          var asked = new HashMap<>(types);
+          if (idField != null) {
+            asked.putIfAbsent(idField, "");
+          }
+          return new XmlFields(known, asked);
+        });
   }
 
   private void preview(RowTally tally) throws IOException {
-    ListingFile file = file(givenDefinition());
+    ListingFile file = file(givenDefinition(), null);
     FileSurvey survey = survey(file);
+    chooseIds(survey, null);
     FieldPlan plan = plan(survey, definition(survey).path("mappings"));
     Loaders loaders = loaders(survey, plan, plan.idTypes(Map.of()));
     show(survey, plan);
@@ -229,31 +250,32 @@ public final class LoadCommand implements Callable<Integer> {
     Definitions.Found there = target.find();
     Definitions.Found filled = there;
     JsonNode found = there == null ? null : there.definition();
-    ListingFile file = file(found == null ? givenDefinition() : found);
+    TargetIndex existing = found == null ? null : target;
+    JsonNode defined = found == null ? target.resolve(givenDefinition()) : found;
+    record = new FeedRecord(defined);
+    ListingFile file = file(defined, existing);
     FileSurvey survey = survey(file);
     ObjectNode wanted = definition(survey);
-    boolean restored = definitionFile == null && survey.exported() != null;
-    JsonNode defined = found == null ? wanted : found;
+    ExportFormat.Index exported = survey.exported();
+    boolean restored = definitionFile == null && exported != null;
     if (found != null) {
       requireSame(target, survey, wanted, found);
-      earlierIdField = earlierIdField(target, survey);
-    } else if (survey.exported() == null) {
-      defined = target.resolve(wanted).orElse(null);
-      if (defined
-          == null) { // With an earlier router, only the index shows what its templates give.
-        filled = target.create(wanted, false);
-        found = filled.definition();
-        defined = found;
-      }
-      file = file(defined);
-      survey = survey.hasNamesFor(file.shape().mapped()) ? survey : survey(file);
+    } else if (exported != null) {
+      defined = wanted;
+    }
+    if (survey.hasHits()) {
+      record = new FeedRecord(defined); // They are another index's listings, and no feed.
+    }
+    chooseIds(survey, existing);
+    if (found != null && survey.isRespelled(idPath)) {
+      respelledIds = RespelledIds.find(file, ids(), target);
     }
     FieldPlan plan = plan(survey, defined.path("mappings"));
-    Map<String, String> idTypes = plan.idTypes(IdTypes.of(defined));
+    Map<String, String> idTypes = plan.idTypes(record.idTypes());
     Loaders loaders = loaders(survey, plan, idTypes);
     show(survey, plan);
     var allowed = new Comparison.Allowed(sameFeed, append || contentIds);
-    var comparison = new Comparison(target, allowed, guessedField(survey));
+    var comparison = new Comparison(target, allowed, ids().guessedField());
     if (found != null && needsComparison(survey)) {
       var reads = new Lanes(comparison::compare, 1);
       var unheard = new RowTally(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
@@ -271,15 +293,14 @@ public final class LoadCommand implements Callable<Integer> {
       client.send(Request.put(target.path() + "/_mapping", additions)).orThrow();
     }
     var lanes = new Lanes(new BulkSender(target, purpose(survey), tally)::send, parallel);
-    ExportFormat.Index exported = survey.exported();
-    Map<String, String> usedTypes;
     if (exported == null) {
+      record.save(target);
       Loader loader =
           loaders.to(item -> comparison.place(item, tally).ifPresent(lanes::add), tally);
       pass("Loading ", file, survey, loader);
-      usedTypes = loader.hashedFields() ? idTypes : Map.of();
+      record.addIdTypes(loader.hashedFields() ? idTypes : Map.of());
     } else {
-      usedTypes = IdTypes.of(exported.definition());
+      record.addAll(new FeedRecord(exported.definition()));
       try (var mixer = new Mixer(path, survey.rows())) {
         pass("Mixing  ", file, survey, loaders.to(mixer::add, tally));
         mixer.drainTo(lanes::add);
@@ -288,7 +309,7 @@ public final class LoadCommand implements Callable<Integer> {
     lanes.finish();
     target.refresh();
     target.requireStill(filled);
-    IdTypes.record(target, usedTypes);
+    record.save(target);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(
         "Loaded %,d rows into %s in %.1f s: %s.%n",
@@ -348,7 +369,7 @@ public final class LoadCommand implements Callable<Integer> {
   private static Optional<String> differenceOnceResolved(
       TargetIndex target, JsonNode wanted, JsonNode found, String asWritten) {
     try {
-      return Definitions.difference(target.resolve(wanted).orElse(wanted), found);
+      return Definitions.difference(target.resolve(wanted), found);
     } catch (CommandException refused) {
       return Optional.of(
           "%s, unless its word lists or templates explain that, which the cluster would not say (%s)"
@@ -387,52 +408,42 @@ public final class LoadCommand implements Callable<Integer> {
         new Loader(
             converter,
             idConverter,
-            ids(survey),
+            ids(),
             checksOrigins ? new Origins() : null,
             versions,
             sink,
             tally);
   }
 
-  private Ids ids(FileSurvey survey) {
+  private void chooseIds(FileSurvey survey, @Nullable TargetIndex index) {
     if (contentIds && survey.exported() != null) {
       throw new CommandException("An export keeps its ids, so --content-ids cannot apply to it.");
+    } else if (Ids.OWN.equals(idField) && survey.bringsIds()) {
+      return;
+    } else if (idField != null) {
+      idPath = survey.requireField("--id-field", idField);
+    } else if (!contentIds && survey.lacksIds()) {
+      idPath = IdChoice.of(survey, record, index, sameFeed);
     }
-    if (earlierIdField != null) {
-      return Ids.guessed(List.of(earlierIdField));
+    if (survey.lacksIds()) {
+      record.addIdField(survey.fields().keySet(), idPath);
     }
+  }
+
+  private Ids ids() {
     if (idField == null) {
-      return contentIds ? Ids.ofContent() : survey.guessIds(sameFeed);
+      return contentIds ? Ids.ofContent() : Ids.guessed(idPath).keeping(respelledIds);
     }
-    return idField.equals(Ids.OWN) && survey.bringsIds()
-        ? Ids.own()
-        : Ids.from(survey.requireField("--id-field", idField));
-  }
-
-  /** A feed keeps the ids that it has in the index, but no listing is replaced on their word. */
-  private @Nullable String earlierIdField(TargetIndex target, FileSurvey survey) {
-    String field = idField == null && !contentIds ? survey.passedOverId() : null;
-    if (field == null || !target.hasIdsFrom(field, survey.ownIdField())) {
-      return null;
-    }
-    if (sameFeed) {
-      throw new CommandException(
-          "The index has ids from %s, which is in another namespace and may not be a listing's own; pass --id-field %s if it is, or load the feed into a new index."
-              .formatted(Quote.of(field), field));
-    }
-    return field;
-  }
-
-  private @Nullable String guessedField(FileSurvey survey) {
-    String field = ids(survey).guessedField();
-    return survey.lacksIds() ? field : null;
+    return idPath.isEmpty() ? Ids.own() : Ids.from(idPath).keeping(respelledIds);
   }
 
   private void show(FileSurvey survey, FieldPlan plan) {
-    String field = guessedField(survey);
+    String field = ids().guessedField();
     if (field != null) {
       System.out.printf(
           "Ids come from %s (change it with --id-field or --content-ids).%n", Quote.of(field));
+    } else if (idField == null && survey.lacksIds()) {
+      System.out.println("Ids come from the rows' content (change it with --id-field).");
     }
     plan.show(System.out);
   }

@@ -12,11 +12,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Passes a JSON file's rows on, but reports an object that is about the feed, such as its terms of
- * use. An object is surely a listing if it has an id or a title, or half of its keys are those of
- * the one before or after it. Any other is a notice if such listings lack most of its keys. Any
- * object may be one, wherever it lies, if it lacks keys that all the others have, and most of its
- * keys besides an id and a title are its own. Only the user can say, so it is reported too.
+ * Passes the rows of JSON or XML on, but reports an object that is about the feed, such as its
+ * terms of use. An object is surely a listing if it has an id or a title, or half of its keys are
+ * those of the one before or after it. Any other is a notice if such listings lack most of its
+ * keys. Any object may be one, wherever it lies, if it lacks keys that all the others have, and
+ * most of its keys besides an id and a title are its own. Only the user can say, so it is reported
+ * too.
  */
 final class Notices implements Consumer<FileRow> {
   /** How many later rows the first is compared with. */

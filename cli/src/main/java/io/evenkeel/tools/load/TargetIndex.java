@@ -1,8 +1,9 @@
 package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
@@ -12,12 +13,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The index that a file is loaded into. A reply with a part missing is asked for again. */
 record TargetIndex(ClusterClient client, String name) {
   private static final int IDS_PER_READ = 2000;
   private static final int IDS_PER_SAMPLE = 1000;
+  private static final Map<String, ?> MATCH_ALL = Map.of("match_all", Map.of());
 
   String path() {
     return "/" + Request.escape(name);
@@ -51,15 +54,10 @@ record TargetIndex(ClusterClient client, String name) {
     }
   }
 
-  /**
-   * The definition that a new index would get from this one, with its templates and word lists. A
-   * router of 2e4dda70 cannot say.
-   */
-  Optional<JsonNode> resolve(JsonNode definition) {
-    Response reply = new Retry().send(client, Request.put(path() + "?dry_run=true", definition));
-    return lacks(reply, "dry_run")
-        ? Optional.empty()
-        : Optional.of(Definitions.of(reply).definition());
+  /** The definition that a new index would get from this one, with its templates and word lists. */
+  JsonNode resolve(JsonNode definition) {
+    Request request = Request.put(path() + "?dry_run=true", definition);
+    return Definitions.of(new Retry().send(client, request)).definition();
   }
 
   /** Whether a router of an earlier release refused the parameter. */
@@ -119,23 +117,57 @@ record TargetIndex(ClusterClient client, String name) {
     }
   }
 
-  /** Whether some of the first listings that have both fields got their ids from the first. */
+  /**
+   * Whether some of the first listings that have both fields got their ids from the first. An empty
+   * name stands for the content.
+   */
   boolean hasIdsFrom(String field, String other) {
-    Map<String, ?> exists = Map.of("exists", Map.of("field", field));
-    Map<String, ?> any =
-        Map.of("bool", Map.of("should", List.of(exists, Map.of("match_all", Map.of()))));
-    Map<String, ?> search =
-        Map.of("size", IDS_PER_SAMPLE, "_source", List.of(field, other), "query", any);
-    Request request = Request.post(path() + "/_search?allow_partial_search_results=false", search);
-    return JsonRows.parse(new Retry().send(client, request).orThrow().body())
-        .at("/hits/hits")
-        .valueStream()
+    List<String> named = Stream.of(field, other).filter(name -> !name.isEmpty()).toList();
+    Map<String, ?> exists = Map.of("exists", Map.of("field", named.getFirst()));
+    return sample(Map.of("bool", Map.of("should", List.of(exists, MATCH_ALL))), named)
         .anyMatch(
-            hit -> hasIdIn(hit, field) && hit.path("_source").has(other) && !hasIdIn(hit, other));
+            hit ->
+                hasIdIn(hit, field)
+                    && (other.isEmpty()
+                        || (hit.path("_source").has(other) && !hasIdIn(hit, other))));
   }
 
   private static boolean hasIdIn(JsonNode hit, String field) {
-    return hit.path("_id").equals(TextNode.valueOf(hit.path("_source").path(field).asText()));
+    String id = hit.path("_id").asText();
+    return field.isEmpty()
+        ? Ids.mayBeFromContent(id)
+        : id.equals(hit.path("_source").path(field).asText());
+  }
+
+  /** What stands for a mapping of the fields that are stored but not mapped, by their paths. */
+  Map<String, JsonNode> storedFields() {
+    var survey = new FileSurvey();
+    sample(MATCH_ALL, List.of("*"))
+        .forEach(
+            hit -> {
+              if (hit.get("_source") instanceof ObjectNode source) {
+                survey.accept(new FileRow.Listing(1, source, null, null, "", "", null));
+              }
+            });
+    var fields = new HashMap<String, JsonNode>();
+    for (String path : survey.fields().keySet()) {
+      boolean holds =
+          survey.fields().keySet().stream().anyMatch(inner -> inner.startsWith(path + "."));
+      fields.put(
+          path,
+          holds
+              ? ClientJson.object().put("enabled", false)
+              : ClientJson.object().put("type", "text"));
+    }
+    return fields;
+  }
+
+  private Stream<JsonNode> sample(Map<String, ?> query, List<String> fields) {
+    Map<String, ?> search = Map.of("size", IDS_PER_SAMPLE, "_source", fields, "query", query);
+    Request request = Request.post(path() + "/_search?allow_partial_search_results=false", search);
+    return JsonRows.parse(new Retry().send(client, request).orThrow().body())
+        .at("/hits/hits")
+        .valueStream();
   }
 
   /** The first id of a listing that passes the test. It may read the whole index. */

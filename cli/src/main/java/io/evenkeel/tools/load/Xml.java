@@ -3,6 +3,7 @@ package io.evenkeel.tools.load;
 import static javax.xml.stream.XMLStreamConstants.DTD;
 import static javax.xml.stream.XMLStreamConstants.END_DOCUMENT;
 import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
+import static javax.xml.stream.XMLStreamConstants.START_DOCUMENT;
 import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
 import com.ctc.wstx.api.WstxInputProperties;
@@ -18,6 +19,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.xml.stream.Location;
 import javax.xml.stream.XMLInputFactory;
@@ -36,6 +38,10 @@ final class Xml {
   private static final int MAX_DEPTH = 100;
   private static final int MAX_MIB_BETWEEN_TAGS = 16;
 
+  /** What the letters and quotes of UTF-8 look like in ISO-8859-1 or windows-1252. */
+  private static final Pattern MISREAD_UTF_8 =
+      Pattern.compile("[ÂÃ][\\x80-\\xBFŸœ–„]|â[\\x80\\x82€‚]");
+
   interface Reading<T> {
     T from(Xml xml) throws XMLStreamException, IOException;
   }
@@ -44,6 +50,9 @@ final class Xml {
   private final long skipped;
   private final XMLStreamReader parser;
   private long bytesSinceTag;
+
+  /** The encoding that the first document has, unless the user gave one. */
+  private final @Nullable String declared;
 
   private Xml(String file, InputStream bytes, @Nullable Charset encoding, long skipped)
       throws XMLStreamException {
@@ -67,6 +76,7 @@ final class Xml {
             : factory()
                 .createXMLStreamReader(
                     new JoinedFiles(new InputStreamReader(counted, encoding.newDecoder())));
+    declared = encoding == null ? parser.getEncoding() : null;
   }
 
   /**
@@ -152,8 +162,26 @@ final class Xml {
       throw new CommandException(
           file
               + " declares entities in its DOCTYPE, which are never expanded, since they can read other files or grow without limit; write their text in place.");
+    } else if (event == START_DOCUMENT && declared != null) {
+      String next = Objects.requireNonNullElse(parser.getCharacterEncodingScheme(), "UTF-8");
+      if (!declared.regionMatches(true, 0, next, 0, next.length())) {
+        throw new CommandException(
+            "%s joins a feed in %s to one in %s on line %d; load each apart, or name the --encoding of both."
+                .formatted(file, declared, Terminal.plain(next, 40), line()));
+      }
     }
     return event == END_DOCUMENT && parser.hasNext() ? next() : event;
+  }
+
+  /** Takes text that was just read, and the place of a character that is not ASCII. */
+  void requireRightEncoding(String text, int at) {
+    if (declared != null
+        && !declared.startsWith("UTF")
+        && MISREAD_UTF_8.matcher(text).region(at, text.length()).lookingAt()) {
+      throw new CommandException(
+          "%s declares %s, but line %d looks like UTF-8; name its --encoding."
+              .formatted(file, declared, line()));
+    }
   }
 
   /** Moves to the next child of the open element, or else to that element's end. */

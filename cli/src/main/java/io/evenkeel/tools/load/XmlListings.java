@@ -1,15 +1,17 @@
 package io.evenkeel.tools.load;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the elements of an XML file that are its listings, and asks if there are two readings. */
 final class XmlListings {
-  private static final String ATOM = "http://www.w3.org/2005/Atom";
+  static final String ATOM = "http://www.w3.org/2005/Atom";
   private static final Set<String> JOB_WORDS =
       NameWords.setOf("job vacancy posting listing position opening offer ad advert requisition");
   private static final Set<String> ROW_WORDS = NameWords.setOf("item entry record row doc");
@@ -17,32 +19,76 @@ final class XmlListings {
   private XmlListings() {}
 
   /**
-   * The elements that the user named, or else the only likely ones.
+   * The elements that the user named, or else those of earlier loads, or else the only likely ones.
    *
    * @param given the ends of paths, such as {@code job} or {@code source.job}
    */
-  static List<XmlOutline> find(XmlOutline document, List<String> given) {
-    if (!given.isEmpty()) {
-      return given.stream().flatMap(path -> named(document, path).stream()).distinct().toList();
-    }
-    var found = new ArrayList<XmlOutline>();
-    for (XmlOutline root : document.elements()) {
-      found.addAll(
-          switch (root.name()) {
-            case "rss", "RDF" -> outermost(root, "item").toList();
-            case "Workbook" ->
-                throw new CommandException(
-                    "The file is a workbook in Excel 2003's XML; save it as .xlsx or CSV.");
-            default ->
-                root.name().equals("feed") && root.namespace().equals(ATOM)
-                    ? outermost(root, "entry").toList()
-                    : List.of(only(root));
-          });
-    }
-    if (found.size() > 1) {
-      throw ask(found);
-    }
+  static List<XmlOutline> find(XmlOutline document, List<String> given, FeedRecord record) {
+    // By path, whether its elements are listings.
+    ObjectNode known = record.section("xml_rows");
+    List<XmlOutline> rivals = document.elements().stream().flatMap(XmlListings::rivals).toList();
+    List<XmlOutline> found =
+        given.isEmpty()
+            ? unasked(document, rivals, known)
+            : given.stream().flatMap(path -> named(document, path).stream()).distinct().toList();
+    document
+        .all()
+        .filter(one -> found.contains(one) || rivals.contains(one) || known.has(one.path()))
+        .forEach(one -> known.put(one.path(), found.contains(one)));
     return found;
+  }
+
+  private static List<XmlOutline> unasked(
+      XmlOutline document, List<XmlOutline> rivals, ObjectNode known) {
+    List<XmlOutline> earlier = outermost(document, one -> known.path(one.path()).asBoolean());
+    List<XmlOutline> fresh =
+        rivals.stream()
+            .filter(one -> !known.has(one.path()))
+            .filter(
+                one ->
+                    earlier.isEmpty()
+                        || earlier.stream()
+                            .anyMatch(
+                                old -> !areNested(one, old) && (isJob(one) || areAlike(one, old))))
+            .toList();
+    if (!earlier.isEmpty() && fresh.isEmpty()) {
+      return earlier;
+    }
+    if (rivals.isEmpty()) {
+      throw new CommandException(
+          "The file has no listings, since no element repeats or is named like one; if it has one, name its element with --rows.");
+    }
+    XmlOutline only = rivals.getFirst();
+    String root = only.path().split("\\.", -1)[0] + ".";
+    boolean lacksItsRows = known.propertyStream().anyMatch(old -> old.getKey().startsWith(root));
+    boolean hasOtherTables =
+        document
+                .all()
+                .filter(one -> one.name().startsWith("table"))
+                .map(XmlOutline::table)
+                .filter(name -> !name.isEmpty())
+                .distinct()
+                .count()
+            > 1;
+    if (rivals.size() > 1
+        || !earlier.isEmpty()
+        || fresh.isEmpty()
+        || hasOtherTables
+        || !(isJob(only) || (!lacksItsRows && isPlainlyRows(only, document)))) {
+      throw ask(Stream.concat(earlier.stream(), rivals.stream()).distinct().toList());
+    }
+    return rivals;
+  }
+
+  /** One element may be an error's reply, and what repeats may be a part of the only listing. */
+  private static boolean isPlainlyRows(XmlOutline element, XmlOutline document) {
+    return isRow(element)
+        || (element.repeats()
+            && (hasTitle(element)
+                || document
+                    .all()
+                    .noneMatch(
+                        above -> areNested(above, element) && width(above) > width(element) + 1)));
   }
 
   /** The paths that hold something, and lie neither in a listing nor above one. */
@@ -61,99 +107,111 @@ final class XmlListings {
     return paths;
   }
 
+  /** A table goes by its element's name, its own, or both. */
   private static List<XmlOutline> named(XmlOutline document, String given) {
-    String path = given.replace('/', '.').replaceAll("^\\.+|[^.:]*:", "");
+    String end = "." + given.replace('/', '.').replaceAll("^\\.+|[^.:]*:", "");
     List<XmlOutline> found =
-        path.isEmpty() ? List.copyOf(document.elements()) : outermost(document, path).toList();
+        end.equals(".")
+            ? List.copyOf(document.elements())
+            : outermost(
+                document,
+                one ->
+                    Stream.of("$0", "$1", "$2")
+                        .map(part -> "." + one.path().replaceAll("(\\w+)\\[([^]]*)]", part))
+                        .anyMatch(path -> path.endsWith(end)));
+    found =
+        found.stream()
+            .filter(one -> one.table().isEmpty() || !one.hasText())
+            .map(XmlListings::rowsOfTable)
+            .toList();
     if (found.isEmpty()) {
       List<String> records =
           document.all().skip(1).filter(XmlListings::hasFields).map(XmlOutline::path).toList();
       throw new CommandException(
           "--rows names %s, but the file's elements with fields are: %s."
               .formatted(Quote.of(given), Quote.all(records)));
+    } else if (found.stream().filter(one -> one.path().contains("[")).count() > 1) {
+      throw ask(found);
     }
     return found;
   }
 
-  private static Stream<XmlOutline> outermost(XmlOutline element, String pathEnd) {
-    return ("." + element.path()).endsWith("." + pathEnd)
-        ? Stream.of(element)
-        : element.elements().stream().flatMap(child -> outermost(child, pathEnd));
+  private static XmlOutline rowsOfTable(XmlOutline element) {
+    return element.name().equals("table_data")
+        ? element.elements().stream().findFirst().orElse(element)
+        : element;
   }
 
-  private static XmlOutline only(XmlOutline root) {
-    List<XmlOutline> candidates = candidates(root);
-    List<XmlOutline> likely = candidates.stream().filter(XmlListings::isLikely).toList();
-    List<XmlOutline> rivals =
-        candidates.stream()
-            .filter(
-                one ->
-                    likely.isEmpty()
-                        || likely.stream().anyMatch(other -> one == other || areAlike(one, other)))
-            .toList();
-    if (rivals.isEmpty()) {
+  private static List<XmlOutline> outermost(XmlOutline parent, Predicate<XmlOutline> test) {
+    return parent.elements().stream()
+        .flatMap(child -> test.test(child) ? Stream.of(child) : outermost(child, test).stream())
+        .toList();
+  }
+
+  /** The elements that could be the listings. Those that look less like them count if alike. */
+  private static Stream<XmlOutline> rivals(XmlOutline root) {
+    if (root.name().equals("Workbook")) {
       throw new CommandException(
-          "The file has no listings, since no element repeats or is named like one; if it has one, name its element with --rows.");
+          "The file is a workbook in Excel 2003's XML; save it as .xlsx or CSV.");
     }
-    XmlOutline first = rivals.getFirst();
-    // What repeats may be a mere part of the file's one listing, such as its places.
-    boolean mayBePart =
-        likely.isEmpty()
-            && root.all()
-                .anyMatch(
-                    above ->
-                        first.path().startsWith(above.path() + ".")
-                            && fields(above).count() > fields(first).count() + 1);
-    if (rivals.size() > 1 || mayBePart) {
-      throw ask(rivals);
+    List<XmlOutline> standard = outermost(root, XmlListings::isOfStandard);
+    if (!standard.isEmpty()) {
+      return standard.stream();
     }
-    return first;
+    List<XmlOutline> all = candidates(root).toList();
+    if (root.name().equals("rss") || root.name().equals("RDF") || root.namespace().equals(ATOM)) {
+      return all.stream().filter(XmlListings::isJob);
+    }
+    List<XmlOutline> likely = all.stream().filter(XmlListings::isLikely).toList();
+    return all.stream()
+        .filter(
+            one ->
+                likely.isEmpty()
+                    || likely.stream()
+                        .anyMatch(other -> areNested(one, other) || areAlike(one, other)));
+  }
+
+  private static boolean isOfStandard(XmlOutline element) {
+    return element.path().matches("rss\\.(channel\\.)?item|RDF\\.(channel\\.)?item")
+        || (element.path().equals("feed.entry") && element.namespace().equals(ATOM));
   }
 
   /** The element, or those in it, or both if it could be either a listing or a group of them. */
-  private static List<XmlOutline> candidates(XmlOutline element) {
+  private static Stream<XmlOutline> candidates(XmlOutline element) {
     if (!hasFields(element)) {
-      return List.of();
+      return Stream.empty();
     }
-    List<XmlOutline> inner =
-        element.elements().stream().flatMap(child -> candidates(child).stream()).toList();
-    List<XmlOutline> lists = inner.stream().filter(one -> one.repeats() && isLikely(one)).toList();
-    if (element.repeats()) {
-      if (!isLikely(element)) {
-        return with(
-            element,
-            inner.stream().filter(one -> lists.contains(one) || isTitledJob(one)).toList());
-      }
-      boolean holdsJobs = lists.stream().anyMatch(list -> isNamed(list, JOB_WORDS));
-      return holdsJobs && !isTitledJob(element) ? with(element, lists) : List.of(element);
-    }
-    // As in <jobListing><job>, a wrapper may be named like what it holds.
+    List<XmlOutline> inner = element.elements().stream().flatMap(XmlListings::candidates).toList();
+    List<XmlOutline> held = inner.stream().filter(one -> mayGroup(element, one)).toList();
+    // A feed has a title too, and as in <jobListing><job> it may be named like what it holds.
     boolean wraps =
-        !hasTitle(element)
-            && (element.elements().size() == 1 ? inner : lists)
-                .stream().anyMatch(XmlListings::isTitledJob);
-    if (wraps) {
-      return inner;
-    }
-    if (isNamed(element, JOB_WORDS)) {
-      return with(
-          element,
-          lists.stream().filter(list -> hasTitle(list) || isNamed(list, JOB_WORDS)).toList());
-    }
-    if (isNamed(element) && lists.isEmpty()) {
-      return List.of(element);
-    }
-    // A feed has a title too.
-    boolean holdsListings = !lists.isEmpty() || inner.stream().anyMatch(XmlListings::isNamed);
-    return hasTitle(element) && !holdsListings ? with(element, inner) : inner;
+        !element.repeats()
+            && (isJob(element)
+                ? !hasTitle(element) && held.stream().anyMatch(XmlListings::isTitledJob)
+                : !isLikely(element)
+                    || held.stream()
+                        .anyMatch(one -> isNamed(one) || (one.repeats() && hasTitle(one))));
+    return wraps ? inner.stream() : Stream.concat(Stream.of(element), held.stream());
   }
 
-  private static List<XmlOutline> with(XmlOutline element, List<XmlOutline> others) {
-    return Stream.concat(Stream.of(element), others.stream()).toList();
+  /** Whether the inner elements could be the listings, which the outer ones only group. */
+  private static boolean mayGroup(XmlOutline outer, XmlOutline inner) {
+    boolean wider = width(inner) > width(outer);
+    if (isTitledJob(outer)) {
+      return inner.repeats() && wider && (hasTitle(inner) || isJob(inner));
+    } else if (inner.repeats()) {
+      boolean hasId = width(inner) > 2 && fields(inner).anyMatch(Ids::isUsualName);
+      return hasTitle(inner)
+          || isJob(inner)
+          || (!isJob(outer) && (wider || hasId || (isNamed(inner) && !isNamed(outer))));
+    }
+    return isTitledJob(inner)
+        || (isNamed(inner) && !isNamed(outer) && !outer.repeats())
+        || (wider && !isJob(outer) && isLikely(inner));
   }
 
   private static boolean hasFields(XmlOutline element) {
-    return !element.elements().isEmpty() || !element.isText();
+    return !element.elements().isEmpty() || (!element.hasText() && !element.attributes().isEmpty());
   }
 
   private static boolean isLikely(XmlOutline element) {
@@ -161,43 +219,58 @@ final class XmlListings {
   }
 
   private static boolean isTitledJob(XmlOutline element) {
-    return isNamed(element, JOB_WORDS) && hasTitle(element);
+    return isJob(element) && hasTitle(element);
+  }
+
+  /** Whether the file itself says that it is a listing, and not just a row. */
+  static boolean isJob(XmlOutline element) {
+    return JOB_WORDS.contains(NameWords.last(element.name())) || isOfStandard(element);
   }
 
   private static boolean isNamed(XmlOutline element) {
-    return isNamed(element, JOB_WORDS) || isNamed(element, ROW_WORDS);
+    return isJob(element) || isRow(element);
   }
 
-  private static boolean isNamed(XmlOutline element, Set<String> words) {
-    return words.contains(NameWords.last(element.name()));
+  private static boolean isRow(XmlOutline element) {
+    return ROW_WORDS.contains(NameWords.last(element.name()))
+        || (element.name().equals("table") && !element.table().isEmpty());
   }
 
   private static boolean hasTitle(XmlOutline element) {
     return fields(element).anyMatch(Envelope::isTitle);
   }
 
-  /** Whether one lies in the other, or has mostly the other's fields. */
+  private static boolean areNested(XmlOutline one, XmlOutline other) {
+    return one.all().anyMatch(other::equals) || other.all().anyMatch(one::equals);
+  }
+
+  /** Whether one has mostly the other's fields. */
   private static boolean areAlike(XmlOutline one, XmlOutline other) {
     Set<String> theirs = fields(other).collect(Collectors.toSet());
-    return one.all().anyMatch(other::equals)
-        || other.all().anyMatch(one::equals)
-        || 2 * fields(one).filter(theirs::contains).count() > fields(one).count();
+    return 2 * fields(one).filter(theirs::contains).count() > width(one);
+  }
+
+  private static int width(XmlOutline element) {
+    return element.elements().size() + element.attributes().size();
   }
 
   private static Stream<String> fields(XmlOutline element) {
-    return Stream.concat(element.elements().stream(), element.attributes().stream())
-        .map(XmlOutline::name);
+    return element.members().map(XmlOutline::name);
   }
 
   private static CommandException ask(List<XmlOutline> candidates) {
     return new CommandException(
-        "The listings could be %s; name their element with --rows, once for each kind."
+        "The listings could be %s; name their element or table with --rows, once for each kind."
             .formatted(
                 candidates.stream()
                     .limit(10)
                     .map(one -> "the %,d of %s".formatted(one.count(), Quote.of(one.path())))
                     .collect(
                         Collectors.joining(
-                            " or ", "", candidates.size() > 1 ? "" : " or what holds them"))));
+                            " or ",
+                            "",
+                            candidates.size() > 1
+                                ? ""
+                                : ", or the file may have none or others"))));
   }
 }

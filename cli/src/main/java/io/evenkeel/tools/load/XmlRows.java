@@ -11,12 +11,15 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.tools.client.ClientJson;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 import org.jsoup.parser.Tag;
 import org.jspecify.annotations.Nullable;
@@ -26,29 +29,33 @@ final class XmlRows {
   /** What an element or attribute counts as, towards the size of a listing. */
   private static final int CHARS_PER_TAG = 8;
 
+  /** Control characters that no text means. HTML reads them as the signs of windows-1252. */
+  private static final Pattern CONTROLS =
+      Pattern.compile("[\\x80\\x82-\\x8C\\x8E\\x91-\\x9C\\x9E\\x9F]");
+
+  private static final Charset WINDOWS = Charset.forName("windows-1252");
+
   /** One element: its own value, and those of the attributes that stand beside it. */
   private record Value(@Nullable JsonNode own, ObjectNode beside) {}
 
   private final Xml xml;
   private final List<XmlOutline> listings;
+  private final XmlFields names;
   private final Consumer<FileRow> sink;
 
   /** Of the listing so far. Once it is too large, the rest of it is passed over. */
   private long chars;
 
-  private XmlRows(Xml xml, List<XmlOutline> listings, Consumer<FileRow> sink) {
+  private boolean hasControls;
+
+  XmlRows(Xml xml, List<XmlOutline> listings, XmlFields names, Consumer<FileRow> sink) {
     this.xml = xml;
     this.listings = listings;
+    this.names = names;
     this.sink = sink;
   }
 
-  /** The outline is the whole file's, and {@code rows} is what the user said of the listings. */
-  static void read(Xml xml, XmlOutline document, List<String> rows, Consumer<FileRow> sink)
-      throws XMLStreamException {
-    List<XmlOutline> listings = XmlListings.find(document, rows);
-    if (listings.isEmpty()) {
-      return;
-    }
+  void read(XmlOutline document) throws XMLStreamException {
     String paths = Quote.all(listings.stream().map(XmlOutline::path).toList());
     sink.accept(new FileRow.Note("The listings are the elements " + paths + "."));
     List<String> leftOut = XmlListings.leftOut(document, listings);
@@ -57,10 +64,8 @@ final class XmlRows {
           new FileRow.Note(
               "Note: what lies outside them is not loaded: " + Quote.all(leftOut) + "."));
     }
-    sink.accept(
-        new FileRow.Extensions(
-            listings.stream().flatMap(XmlOutline::extensionFields).collect(Collectors.toSet())));
-    new XmlRows(xml, listings, sink).readIn(document);
+    sink.accept(new FileRow.Extensions(names.extensions()));
+    readIn(document);
   }
 
   private void readIn(XmlOutline parent) throws XMLStreamException {
@@ -77,37 +82,59 @@ final class XmlRows {
   private FileRow listing(XmlOutline element) throws XMLStreamException {
     long line = xml.line();
     chars = 0;
-    ObjectNode fields = attributes(element, false);
-    putText(fields, "text", readChildren(element, fields));
+    hasControls = false;
+    ObjectNode fields = attributes(element);
+    putText(fields, names.of(element).strayText(), readChildren(element, fields));
     if (!fits(0)) {
       return new FileRow.Unreadable(line, "it is larger than a listing may be");
+    } else if (fields.isEmpty()) {
+      return new FileRow.Unreadable(line, "it is empty");
     }
-    return fields.isEmpty()
-        ? new FileRow.Unreadable(line, "it is empty")
-        : new FileRow.Listing(line, fields, fields.remove(Ids.OWN));
+    JsonNode id = fields.remove(Ids.OWN);
+    return hasControls
+        ? new FileRow.Listing(line, (ObjectNode) withSigns(fields), id, null, null, "", fields)
+        : new FileRow.Listing(line, fields, id);
+  }
+
+  private static JsonNode withSigns(JsonNode value) {
+    if (value instanceof ObjectNode object) {
+      ObjectNode copy = object.objectNode();
+      object.forEachEntry((name, inner) -> copy.set(name, withSigns(inner)));
+      return copy;
+    } else if (value instanceof ArrayNode array) {
+      return array.arrayNode().addAll(array.valueStream().map(XmlRows::withSigns).toList());
+    }
+    return value.isNull()
+        ? value
+        : TextNode.valueOf(
+            CONTROLS
+                .matcher(value.asText())
+                .replaceAll(one -> new String(new byte[] {(byte) one.group().charAt(0)}, WINDOWS)));
   }
 
   private Value value(XmlOutline element) throws XMLStreamException {
-    ObjectNode fields = attributes(element, element.isText());
-    if (element.isText()) {
-      var content = new StringBuilder();
-      readMarkup(content, false);
-      return new Value(text(content), fields);
+    ObjectNode fields = attributes(element);
+    XmlFields.Field field = names.of(element);
+    if (field.kind() == XmlFields.Kind.TEXT) {
+      var markup = new StringBuilder();
+      String plain = readMarkup(markup);
+      return new Value(text(plain == null ? markup : plain), fields);
     }
-    JsonNode text = text(readChildren(element, fields));
-    if (text != null && !fields.isEmpty()) {
-      fields.set("text", text);
+    StringBuilder text = readChildren(element, fields);
+    if (fields.isEmpty() && field.kind() == XmlFields.Kind.EITHER) {
+      return new Value(text(text), fields);
     }
-    return new Value(fields.isEmpty() ? text : fields, ClientJson.object());
+    putText(fields, field.strayText(), text);
+    return new Value(fields.isEmpty() ? null : fields, ClientJson.object());
   }
 
-  private ObjectNode attributes(XmlOutline element, boolean beside) {
+  private ObjectNode attributes(XmlOutline element) {
     ObjectNode fields = ClientJson.object();
     for (int i = 0; i < xml.at().getAttributeCount(); i++) {
       XmlOutline attribute = element.attribute(xml, i);
       String value = xml.at().getAttributeValue(i);
       if (attribute != null && fits(CHARS_PER_TAG + value.length())) {
-        putText(fields, beside ? attribute.fieldBeside() : attribute.field(), value);
+        putText(fields, names.of(attribute).name(), value);
       }
     }
     return fields;
@@ -132,7 +159,7 @@ final class XmlRows {
         append(text, xml.at().getText());
       }
     }
-    children.forEach((child, values) -> put(fields, child.field(), values));
+    children.forEach((child, values) -> put(fields, names.of(child).name(), values));
     return text;
   }
 
@@ -161,19 +188,37 @@ final class XmlRows {
     fields.setAll(beside);
   }
 
-  /** Reads to the element's end. Text alone comes as it is. Among tags it is HTML, so escaped. */
-  private void readMarkup(StringBuilder content, boolean inTags) throws XMLStreamException {
-    boolean tags = inTags;
+  /**
+   * Reads to the element's end. If it has no tags, returns its text as it is. Otherwise it is HTML,
+   * which goes to the markup with each text escaped, and CDATA as it is.
+   */
+  private @Nullable String readMarkup(StringBuilder markup) throws XMLStreamException {
+    var plain = new StringBuilder();
+    var sections = new BitSet();
     for (int event = xml.next(); event != END_ELEMENT; event = xml.next()) {
       if (event == START_ELEMENT) {
-        if (!tags) {
-          content.replace(0, content.length(), escape(content.toString()));
-          tags = true;
+        for (int i = 0; i < plain.length(); i++) {
+          String one = plain.substring(i, i + 1);
+          markup.append(sections.get(i) ? one : escape(one));
         }
-        readTag(content);
+        readTag(markup);
+        readHtml(markup);
+        return null;
       } else if (event == CHARACTERS || event == CDATA) {
-        String text = xml.at().getText();
-        append(content, tags && event == CHARACTERS ? escape(text) : text);
+        int start = plain.length();
+        append(plain, xml.at().getText());
+        sections.set(start, plain.length(), event == CDATA);
+      }
+    }
+    return plain.toString();
+  }
+
+  private void readHtml(StringBuilder markup) throws XMLStreamException {
+    for (int event = xml.next(); event != END_ELEMENT; event = xml.next()) {
+      if (event == START_ELEMENT) {
+        readTag(markup);
+      } else if (event == CHARACTERS || event == CDATA) {
+        append(markup, event == CDATA ? xml.at().getText() : escape(xml.at().getText()));
       }
     }
   }
@@ -187,8 +232,8 @@ final class XmlRows {
     }
     append(content, ">");
     int start = content.length();
-    readMarkup(content, true);
-    if (content.length() > start || !Tag.valueOf(name).isEmpty()) {
+    readHtml(content);
+    if (content.length() > start || !Tag.valueOf(name.toLowerCase(Locale.ROOT)).isEmpty()) {
       append(content, "</" + name + ">");
     }
   }
@@ -208,15 +253,22 @@ final class XmlRows {
     return chars <= ListingFile.MAX_ROW_CHARS;
   }
 
-  private static void putText(ObjectNode fields, String name, CharSequence content) {
+  private void putText(ObjectNode fields, String name, CharSequence content) {
     JsonNode text = text(content);
     if (text != null) {
       fields.set(name, text);
     }
   }
 
-  private static @Nullable JsonNode text(CharSequence content) {
+  private @Nullable JsonNode text(CharSequence content) {
     String text = content.toString().strip();
+    for (int i = 0; i < text.length(); i++) {
+      char one = text.charAt(i);
+      if (one >= 0x80) {
+        hasControls |= one < 0xA0;
+        xml.requireRightEncoding(text, i);
+      }
+    }
     return text.isEmpty() ? null : TextNode.valueOf(text);
   }
 }

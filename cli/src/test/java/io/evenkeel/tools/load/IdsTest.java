@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.tools.client.ClientJson;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +36,7 @@ class IdsTest {
   }
 
   private static List<String> ids(List<String> fields, String... rows) {
-    Ids ids = Ids.guessed(fields);
+    Ids ids = Ids.guessed(Objects.requireNonNullElse(Ids.likeliest(fields), ""));
     var namesakes = new Namesakes(false);
     return Stream.of(rows)
         .map(json -> json.replace('\'', '"').getBytes(UTF_8))

@@ -73,14 +73,14 @@ class XmlFeedTest {
   }
 
   @Test
-  void aPrefixOnlyTellsApartTwoElementsOfOneName() throws IOException {
+  void anElementOfAnotherNamespaceKeepsItsPrefix() throws IOException {
     assertThat(
             rows(
                 """
                 <rss xmlns:m="urn:m"><channel><title>Feed</title><image><title>Logo</title></image>
                 <item><m:title>Photo</m:title><title>Cook</title><m:city>York</m:city></item>
                 </channel></rss>"""))
-        .containsExactly("2: {'m_title':'Photo','title':'Cook','city':'York'}");
+        .containsExactly("2: {'m_title':'Photo','title':'Cook','m_city':'York'}");
   }
 
   @Test
@@ -100,7 +100,7 @@ class XmlFeedTest {
         "<jobListing><job>%s</job></jobListing>",
         "<source><title>Feed</title><job>%s</job></source>",
         "<a><meta><n>1</n></meta><b><Vacancy>%s</Vacancy></b></a>",
-        "<stellen><stelle>%s</stelle></stellen>",
+        "<rows><row>%s</row></rows>",
         "\ufeff\t <?xml version='1.0'?><!DOCTYPE jobs SYSTEM 'absent.dtd'><jobs><job>%s</job></jobs>"
       })
   void aFeedMayHaveOneListing(String frame) throws IOException {
@@ -114,7 +114,7 @@ class XmlFeedTest {
 
     assertThat(rows(jobs(parts))).containsExactly("1: {'title':'Cook','site':[{'n':1},{'n':2}]}");
     assertThat(rows(jobs("<pay>1</pay><item n='1'/><item n='2'/>")))
-        .containsExactly("1: {'pay':1,'item':[{'n':1},{'n':2}]}");
+        .containsExactly("1: {'pay':1,'item':[null,null],'item_n':[1,2]}");
     assertRefused("<a><stelle>" + parts + "</stelle></a>", "'a.stelle'", "--rows");
   }
 

@@ -1,22 +1,24 @@
 package io.evenkeel.tools.load;
 
 import static io.evenkeel.tools.load.Readings.writtenUnlessRefused;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An XML feed loads as its publisher meant it, or {@code load} asks. */
 class XmlMeaningTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(value = "feed-text-is-garbled-silently", failsAt = "the text")
   void windowsSignsUnderALabelOfLatin1AreNotLost() throws IOException {
     String feed =
         "<?xml version='1.0' encoding='%s'?><jobs><job><title>Maître, 19 € an hour</title></job></jobs>";
@@ -35,7 +37,6 @@ class XmlMeaningTest {
   }
 
   @Test
-  @KnownBug(value = "grouped-feed-loads-its-groups", failsAt = "the groups taken for listings")
   void groupsAreNoListingsWhateverTheirJobsAreCalled() throws IOException {
     String feed =
         """
@@ -55,7 +56,6 @@ class XmlMeaningTest {
   }
 
   @Test
-  @KnownBug(value = "html-in-a-feed-is-misread", failsAt = "the description")
   void htmlInCapitalsIsText() throws IOException {
     String feed = "<jobs><job><title>Cook</title><about>%s</about></job></jobs>";
     String html = "<p>We offer</p><ul><li>meals</li></ul>";
@@ -68,7 +68,6 @@ class XmlMeaningTest {
   }
 
   @Test
-  @KnownBug(value = "one-job-turns-objects-into-markup", failsAt = "the other jobs")
   void strayTextInOneJobLeavesTheOthersObjectsAlone() throws IOException {
     String jobs =
         "<job><title>Cook</title><pay><from>12</from><to>15</to></pay></job>"
@@ -85,7 +84,6 @@ class XmlMeaningTest {
   }
 
   @Test
-  @KnownBug(value = "prefixed-fields-swap-names", failsAt = "the unchanged item")
   void anItemsFieldsDoNotDependOnTheItemsBeforeIt() throws IOException {
     String feed = "<rss xmlns:site='urn:site' xmlns:firm='urn:firm'><channel>%s</channel></rss>";
     String cook =
@@ -100,7 +98,6 @@ class XmlMeaningTest {
   }
 
   @Test
-  @KnownBug(value = "xml-dump-loads-other-tables", failsAt = "the rows of other tables")
   void anExportsOtherTablesAreNoListings() throws IOException {
     String export = "<pma_xml_export><database name='board'>%s</database></pma_xml_export>";
     String row =
@@ -116,6 +113,88 @@ class XmlMeaningTest {
     assertThat(writtenUnlessRefused("--rows", () -> read(both)))
         .as("the rows of other tables")
         .noneMatch(each -> each.contains("admin"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<response><error><code>403</code><title>Forbidden</title></error></response>",
+        "<a><firm><title>A</title><post><id>1</id><title>x</title><pay>1</pay></post></firm>"
+            + "<firm><title>B</title><post><id>2</id><title>y</title><pay>1</pay></post></firm></a>",
+        "<mysqldump><database name='b'><table_data name='jobs'/><table_data name='users'>"
+            + "<row><field name='login'>ann</field></row></table_data></database></mysqldump>"
+      })
+  void aFileThatMayHaveOtherListingsOrNoneNeedsRows(String file) {
+    assertThatThrownBy(() -> read(file)).hasMessageContaining("--rows");
+  }
+
+  @Test
+  void aListInAJobOfRssIsNotItsItems() throws IOException {
+    String perks = "<perks><item><n>1</n></item><item><n>2</n></item></perks>";
+
+    assertThat(
+            read("<rss><channel><job><title>Cook</title>" + perks + "</job></channel></rss>")
+                .rows())
+        .containsExactly("1: {'title':'Cook','perks':{'item':[{'n':1},{'n':2}]}}");
+  }
+
+  @Test
+  void aNoticeAmongRowsIsReported() throws IOException {
+    String row = "<row><id>1</id><title>Cook</title><city>Ely</city></row>";
+
+    assertThat(
+            read("<a><row><terms>Name us</terms><made>today</made></row>" + row.repeat(3) + "</a>")
+                .rows())
+        .filteredOn(each -> each.contains("--no-notices"))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<table><tbody><tr><td>Meals</td></tr></tbody></table>",
+        "<section><h2>We offer</h2></section><section><p>Meals</p></section>"
+      })
+  void htmlInsideOtherTagsIsText(String html) throws IOException {
+    assertThat(read("<job><title>Cook</title><about>" + html + "</about></job>").rows())
+        .containsExactly("1: {'title':'Cook','about':'" + html + "'}");
+  }
+
+  @Test
+  void anObjectMayHoldHtml() throws IOException {
+    assertThat(read("<job><firm><title>A</title><summary><p>Old</p></summary></firm></job>").rows())
+        .containsExactly("1: {'firm':{'title':'A','summary':'<p>Old</p>'}}");
+  }
+
+  @Test
+  void cdataIsNotEscapedOnEitherSideOfATag() throws IOException {
+    assertThat(read("<job><about>&lt;<![CDATA[<b>]]><br/><![CDATA[</b>]]></about></job>").rows())
+        .containsExactly("1: {'about':'&lt;<b><br></b>'}");
+  }
+
+  @Test
+  void aNewFieldOfBothTextAndObjectsNeedsAType() {
+    assertThatThrownBy(
+            () -> read("<a><job><pay>Good</pay></job>\n<job><pay><from>9</from></pay></job></a>"))
+        .hasMessageContainingAll("line 1", "line 2", "--type pay=object");
+  }
+
+  @Test
+  void aReferenceToAControlIsTheSignOfWindows() throws IOException {
+    assertThat(read("<job><title>Chef&#146;s aide</title></job>").rows())
+        .containsExactly("1: {'title':'Chef’s aide'}");
+  }
+
+  @Test
+  void textInAnotherEncodingThanTheDeclaredIsRefused() {
+    String feed = "<?xml version='1.0' encoding='%s'?><job><title>Köchin</title></job>\n";
+    String latin = feed.formatted("ISO-8859-1");
+    byte[] joined = (latin + feed.formatted("ISO-8859-2")).getBytes(ISO_8859_1);
+
+    assertThatThrownBy(() -> read(latin)).hasMessageContaining("--encoding");
+    assertThatThrownBy(() -> read("\ufeff" + latin)).hasMessageContaining("--encoding");
+    assertThatThrownBy(() -> Sample.read(folder, joined, Sample.NO_CHOICES))
+        .hasMessageContaining("--encoding");
   }
 
   private Sample read(String feed) throws IOException {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.runtime.CommandException;
 import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.nio.file.Files;
@@ -37,7 +36,6 @@ class LoadIntoAnIndexIT {
   }
 
   @Test
-  @KnownBug(value = "xml-field-changes-with-the-file", failsAt = "the load of the changes")
   void aFileOfChangesWhoseElementsAreAllEmptyLoadsAsTheWholeFeedDoes() throws Exception {
     String paid = "<job><id>1</id><title>Cook</title><pay unit='hour'>14</pay></job>";
     String unpaid = "<job><id>2</id><title>Intern</title><pay unit='hour'/></job>";
@@ -52,7 +50,6 @@ class LoadIntoAnIndexIT {
 
   /** Release 0.2.0 read no escapes, so its ids have both of a dump's backslashes. */
   @Test
-  @KnownBug(value = "dump-ids-change-after-upgrade", failsAt = "the listings after the second load")
   void aDumpThatWasLoadedWithItsEscapesAsTextIsNotDoubled() throws Exception {
     String dump = "id\ttitle\tnote\nHR\\\\1\tCook\t\\N\nHR\\\\2\tVet\t\\N\n";
     send(
@@ -67,11 +64,7 @@ class LoadIntoAnIndexIT {
     assertThat(load(dump, "--no-escapes")).isZero();
     assertThat(count()).isEqualTo(2);
 
-    try {
-      assertThat(load(dump)).isZero();
-    } catch (CommandException refusal) {
-      assertThat(refusal).hasMessageContaining("--no-escapes");
-    }
+    assertThat(load(dump, "--escapes")).isZero();
 
     assertThat(count()).as("the listings after the second load").isEqualTo(2);
   }

@@ -1,0 +1,149 @@
+package io.evenkeel.tools.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.tools.client.ClientJson;
+import io.evenkeel.tools.client.Request;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How earlier loads read the feeds of an index, kept in its mapping's {@code _meta}. Whoever
+ * settles a question about a file looks here first, and writes the answer here, so that the next
+ * pass and the next load come to the same one.
+ */
+final class FeedRecord {
+  private static final String FEEDS = "evenkeel_feeds";
+  private static final String ID_TYPES = "evenkeel_id_types";
+  private static final int MAX_BYTES = 256 << 10;
+
+  private final ObjectNode record = ClientJson.object();
+  private JsonNode saved;
+
+  FeedRecord(JsonNode definition) {
+    for (String key : List.of(FEEDS, ID_TYPES)) {
+      merge(record.putObject(key), definition.at("/mappings/_meta/" + key));
+    }
+    saved = record.deepCopy();
+  }
+
+  static FeedRecord empty() {
+    return new FeedRecord(ClientJson.object());
+  }
+
+  /** The answers to one kind of question, to be read and added to. */
+  ObjectNode section(String name) {
+    return record.withObjectProperty(FEEDS).withObjectProperty(name);
+  }
+
+  /**
+   * The id field of the recorded feed that shares most with these fields, and over half of all. It
+   * is empty for ids from content, and null if there is no such feed.
+   */
+  @Nullable String idField(Set<String> fields) {
+    String best = null;
+    double most = 0.5;
+    for (Map.Entry<String, JsonNode> feed : section("ids").properties()) {
+      String id = feed.getValue().asText();
+      List<String> theirs = List.of(feed.getKey().split("\n", -1));
+      double shared = (double) theirs.stream().filter(fields::contains).count();
+      double share = shared / (theirs.size() + fields.size() - shared);
+      if (share > most && (id.isEmpty() || fields.contains(id))) {
+        best = id;
+        most = share;
+      }
+    }
+    return best;
+  }
+
+  boolean hasIdField(String id) {
+    return section("ids").valueStream().anyMatch(known -> known.asText().equals(id));
+  }
+
+  void addIdField(Set<String> fields, String id) {
+    if (!id.equals(idField(fields))) {
+      section("ids").putIfAbsent(String.join("\n", new TreeSet<>(fields)), record.textNode(id));
+    }
+  }
+
+  /** The type that each field had when it first went into an id from content. */
+  Map<String, String> idTypes() {
+    var types = new LinkedHashMap<String, String>();
+    record.path(ID_TYPES).forEachEntry((path, type) -> types.put(path, type.asText()));
+    return types;
+  }
+
+  void addIdTypes(Map<String, String> types) {
+    types.forEach(
+        (path, type) ->
+            record.withObjectProperty(ID_TYPES).putIfAbsent(path, record.textNode(type)));
+  }
+
+  /** Takes over the feeds of an exported index, whose listings are being restored. */
+  void addAll(FeedRecord exported) {
+    ObjectNode own = record.deepCopy();
+    merge(merge(record, exported.record), own);
+  }
+
+  /** Only the admin can save it, and others could always load, so a failure is only noted. */
+  void save(TargetIndex target) {
+    if (record.equals(saved)) {
+      return;
+    }
+    saved = record.deepCopy();
+    Definitions.Found index = target.find();
+    JsonNode before = index == null ? null : index.definition().at("/mappings/_meta");
+    if (before == null) {
+      return;
+    }
+    ObjectNode meta = merge(merge(ClientJson.object(), before), withoutEmptyObjects(record));
+    try {
+      if (ClientJson.bytes(meta.path(FEEDS)).length > MAX_BYTES) {
+        throw new CommandException("the record is full");
+      } else if (!meta.equals(before) && !meta.isEmpty()) {
+        Request put = Request.put(target.path() + "/_mapping", Map.of("_meta", meta));
+        new Retry().send(target.client(), put).orThrow();
+      }
+    } catch (CommandException e) {
+      System.out.printf(
+          "Note: how this file was read could not be recorded, so give later loads the same options (%s).%n",
+          e.getMessage());
+    }
+  }
+
+  /** Takes the record out of a copy of the mappings' own keys, since it defines nothing. */
+  static void removeFrom(ObjectNode mappings) {
+    if (mappings.get("_meta") instanceof ObjectNode meta) {
+      ObjectNode rest = meta.deepCopy().without(List.of(FEEDS, ID_TYPES));
+      if (rest.isEmpty()) {
+        mappings.remove("_meta");
+      } else {
+        mappings.set("_meta", rest);
+      }
+    }
+  }
+
+  private static ObjectNode merge(ObjectNode into, JsonNode from) {
+    from.forEachEntry(
+        (key, value) ->
+            into.set(
+                key,
+                value.isObject() && into.get(key) instanceof ObjectNode inner
+                    ? merge(inner, value)
+                    : value.deepCopy()));
+    return into;
+  }
+
+  private static ObjectNode withoutEmptyObjects(ObjectNode object) {
+    ObjectNode rest = ClientJson.object();
+    object.forEachEntry(
+        (key, value) ->
+            rest.set(key, value instanceof ObjectNode inner ? withoutEmptyObjects(inner) : value));
+    return rest.removeIf(value -> value.isObject() && value.isEmpty());
+  }
+}

@@ -1,0 +1,174 @@
+package io.evenkeel.tools.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.testing.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A later file of a feed is read as the first was. */
+class FeedRecordIT {
+  private static final String JOB_CITY = "<job:city>York</job:city>";
+  private static final String FIRM_CITY = "<firm:city>Bath</firm:city>";
+
+  private final TestCluster cluster = TestCluster.shared();
+
+  @TempDir Path folder;
+
+  @Test
+  void aFeedThatGainsALikelierIdKeepsItsOwn() throws Exception {
+    load("job_id,title,city\n7,Cook,York\n");
+
+    load("id,job_id,title,city\n1,7,Chef,York\n", "--same-feed");
+
+    assertThat(ids()).containsExactly("7");
+  }
+
+  @Test
+  void theIdFieldIsGivenOnceButReplacesNothingUnasked() throws Exception {
+    load("ref,title\nA,Cook\n", "--id-field=ref");
+    load("ref,title\nA,Cook\nB,Vet\n");
+
+    assertThatThrownBy(() -> load("ref,title\nA,Chef\n")).hasMessageContaining("--same-feed");
+    assertThat(ids()).containsExactlyInAnyOrder("A", "B");
+  }
+
+  @Test
+  void aFeedWithNoRecordKeepsItsIdsBesideALikeOne() throws Exception {
+    load("id,ref,title\n1,A,Cook\n");
+    send("PUT", "/jobs/_mapping", "{'_meta': {}}");
+    load("id,ref,title,pay\n9,B,Vet,30\n", "--id-field=ref");
+
+    load("id,ref,title\n1,A,Cook\n");
+
+    assertThat(ids()).containsExactlyInAnyOrder("1", "B");
+  }
+
+  @Test
+  void anExportsTableIsNamedOnceAndNoOtherTakesItsPlace() throws Exception {
+    String export = "<mysqldump><database name='board'>%s</database></mysqldump>";
+    String table =
+        "<table_data name='%s'><row><field name='id'>%d</field><field name='%s'>x</field></row></table_data>";
+    String users = table.formatted("users", 1, "password");
+    String first = export.formatted(table.formatted("jobs", 1, "title") + users);
+    assertThatThrownBy(() -> load(first, "--rows=row")).hasMessageContaining("[users]");
+    load(first, "--rows=jobs");
+
+    load(export.formatted(users + table.formatted("jobs", 2, "title")));
+
+    assertThatThrownBy(() -> load(export.formatted(users), "--id-field=id"))
+        .hasMessageContaining("--rows");
+    assertThat(source("1")).isEqualTo("{'id':'1','title':'x'}");
+    assertThat(ids()).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void aNewKindOfListingIsNotPassedOver() throws Exception {
+    String job = "<job><id>1</id><title>Cook</title></job>";
+    load("<a>" + job + "</a>");
+
+    assertThatThrownBy(() -> load("<a>" + job + "<top>" + job + "</top></a>"))
+        .hasMessageContaining("a.top.job");
+  }
+
+  @Test
+  void theListOfAPageIsNamedOnce() throws Exception {
+    String page = "{'title':'Board','jobs':[{'id':%d,'title':'Cook'}]}".replace('\'', '"');
+    assertThatThrownBy(() -> load(page.formatted(1))).hasMessageContaining("--rows");
+    load(page.formatted(1), "--rows=jobs");
+
+    load(page.formatted(2));
+
+    assertThat(ids()).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void anotherNamespaceDoesNotFillTheFeedsOwnField() throws Exception {
+    load(rss("a", "<city>York</city>"));
+
+    load(rss("b", FIRM_CITY));
+    load(rss("c", FIRM_CITY).replace("firm:city", "ns0:city").replace(":firm=", ":ns0="));
+
+    assertThat(source("b")).isEqualTo("{'guid':'b','firm_city':'Bath'}");
+    assertThat(source("c")).isEqualTo("{'guid':'c','firm_city':'Bath'}");
+  }
+
+  /** Release 0.3.0 gave the name without its prefix to the first element that wanted it. */
+  @Test
+  void anIndexThatHasANameWithoutItsPrefixKeepsIt() throws Exception {
+    send("PUT", "/jobs/_doc/a", "{'guid':'a','city':'York','firm_city':'Bath'}");
+
+    load(rss("b", FIRM_CITY + JOB_CITY));
+
+    assertThat(source("b")).isEqualTo("{'guid':'b','firm_city':'Bath','city':'York'}");
+  }
+
+  @Test
+  void soDoesOneThatOnlyStoresIt() throws Exception {
+    send("PUT", "/jobs", "{'mappings': {'dynamic': false}}");
+    send("PUT", "/jobs/_doc/a?refresh=true", "{'guid':'a','city':'York','site':{'n':'x'}}");
+
+    load(rss("b", JOB_CITY + "<site n='y'/>"));
+
+    assertThat(source("b")).isEqualTo("{'guid':'b','city':'York','site':{'n':'y'}}");
+  }
+
+  @Test
+  void ifTwoElementsMayOwnItTheUserSaysWhich() throws Exception {
+    send("PUT", "/jobs/_doc/a", "{'guid':'a','city':'York'}");
+    assertThatThrownBy(() -> load(rss("b", FIRM_CITY + JOB_CITY)))
+        .hasMessageContaining("--type firm_city=");
+    load(rss("b", FIRM_CITY + JOB_CITY), "--type=firm_city=keyword");
+
+    load(rss("c", FIRM_CITY + JOB_CITY));
+
+    assertThat(source("c")).isEqualTo("{'guid':'c','firm_city':'Bath','city':'York'}");
+  }
+
+  @Test
+  void anElementThatIsEmptyAtFirstCanHaveTextLater() throws Exception {
+    load(rss("a", "<pay unit='hour'/>"));
+
+    load(rss("b", "<pay unit='hour'>14</pay>"));
+
+    assertThat(source("b")).isEqualTo("{'guid':'b','pay':14,'pay_unit':'hour'}");
+  }
+
+  @Test
+  void textJoinsAnObjectOfTheIndex() throws Exception {
+    load(rss("a", "<pay><from>12</from></pay>"));
+
+    load(rss("b", "<pay>On request</pay>"));
+
+    assertThat(source("b")).isEqualTo("{'guid':'b','pay':{'text':'On request'}}");
+  }
+
+  private static String rss(String guid, String fields) {
+    return "<rss xmlns:job='urn:job' xmlns:firm='urn:firm'><channel><item><guid>%s</guid>%s</item></channel></rss>"
+        .formatted(guid, fields);
+  }
+
+  private void load(String text, String... options) throws Exception {
+    Path file = Files.writeString(folder.resolve("feed"), text);
+    Stream<Object> usual = Stream.of(file, "--url=" + cluster.url(), "--index=jobs");
+    InProcess.run(new LoadCommand(), Stream.concat(usual, Stream.of(options)).toArray());
+  }
+
+  private List<String> ids() {
+    return send("GET", "/jobs/_export", "").path("listings").findValuesAsText("_id");
+  }
+
+  private String source(String id) {
+    return send("GET", "/jobs/_source/" + id, "").toString().replace('"', '\'');
+  }
+
+  private JsonNode send(String method, String path, String body) {
+    return cluster.send(method, path, body.replace('\'', '"')).orThrow().json();
+  }
+}
