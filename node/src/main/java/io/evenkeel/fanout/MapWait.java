@@ -28,7 +28,9 @@ record MapWait(Loop loop, MapSource maps) {
   /** As {@link Coverage#redefinedBy}, for this node. */
   long redefinedBy(ClusterMap asOf) {
     ClusterMap newest = maps.current();
-    return newest.indexes().equals(asOf.indexes()) ? 0 : newest.version();
+    return newest.indexes().equals(asOf.indexes()) && newest.hasPipelinesOf(asOf)
+        ? 0
+        : newest.version();
   }
 
   Reply refusal() {

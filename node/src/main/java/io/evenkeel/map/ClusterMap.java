@@ -38,6 +38,9 @@ public record ClusterMap(
    */
   public static final int KEPT_LEVEL = 17;
 
+  /** The keys of search pipelines in the registry are this, a slash and a name. */
+  public static final String PIPELINES = "/_search/pipeline";
+
   static final String LEVEL_ENTRY = "feature-level";
 
   private static final int RETURNED_HOLDERS_LEVEL = 16;
@@ -101,7 +104,15 @@ public record ClusterMap(
     return level == null ? FeatureLevel.FIRST : Integer.parseInt(level);
   }
 
-  /** The command that sets another. */
+  /** Whether a search would find the same search pipelines in both. */
+  public boolean hasPipelinesOf(ClusterMap other) {
+    return registry.equals(other.registry)
+        || Stream.concat(registry.keySet().stream(), other.registry.keySet().stream())
+            .filter(key -> key.startsWith(PIPELINES))
+            .allMatch(key -> Objects.equals(registry.get(key), other.registry.get(key)));
+  }
+
+  /** The command that sets another {@link #featureLevel}. */
   public Command raising(int level) {
     return new Command.SetEntry(LEVEL_ENTRY, registry.get(LEVEL_ENTRY), Integer.toString(level));
   }

@@ -2,6 +2,7 @@ package io.evenkeel.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.parse.Fusion;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.NamedBodies;
@@ -33,7 +34,7 @@ public final class Pipelines implements NamedBodies.Kind {
 
   @Override
   public String path() {
-    return "/_search/pipeline";
+    return ClusterMap.PIPELINES;
   }
 
   @Override

@@ -79,8 +79,9 @@ public record Searcher(
       Function<SearchParser, SearchRequest> parse,
       long startNanos,
       Executor caller) {
+    ClusterMap atStart = coordination.map();
     boolean partialAllowed = params.flag("allow_partial_search_results", true);
-    Set<Integer> only = onlyServers(params, coordination.map());
+    Set<Integer> only = onlyServers(params, atStart);
     var expression = IndexExpression.of(params);
     Function<List<OpenIndex>, CompletableFuture<SearchResponse>> run =
         selected ->
@@ -100,7 +101,9 @@ public record Searcher(
     return new Replanning(
             indexes,
             () -> indexes.select(expression),
-            used -> indexes.stillSelects(expression, used))
+            used ->
+                indexes.stillSelects(expression, used)
+                    && coordination.map().hasPipelinesOf(atStart))
         .run(run);
   }
 
