@@ -57,6 +57,7 @@ final class StatusCommand implements Runnable {
       }
       System.out.println("Health:  " + status.path("health").asText());
       status.path("problems").forEach(problem -> System.out.println("  - " + problem.asText()));
+      status.path("notices").forEach(notice -> System.out.println("  - " + notice.asText()));
       System.out.println("Index:   " + index(status));
       System.out.println("Balance: " + balance(client.send(Request.get("/_evenkeel/balance"))));
       showReleases(status);

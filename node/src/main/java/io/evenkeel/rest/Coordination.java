@@ -22,6 +22,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.runtime.SharedCall;
+import io.evenkeel.schema.analysis.TextLibraries;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.RollCall;
 import io.evenkeel.tree.RollCalls;
@@ -79,11 +80,16 @@ public final class Coordination {
    *
    * @param butForDisks the status if the room on working servers' disks is left out
    * @param hasFullDisk whether some server's disk is full
+   * @param notices what an operator should mend, though it has no bearing on the status
    */
   public record Checkup(
-      ClusterMap map, Health health, Health.Status butForDisks, boolean hasFullDisk) {
-    Checkup(ClusterMap map, Health health, DiskProblems disks) {
-      this(map, disks.addTo(health, map), health.status(), disks.anyFull());
+      ClusterMap map,
+      Health health,
+      Health.Status butForDisks,
+      boolean hasFullDisk,
+      List<String> notices) {
+    Checkup(ClusterMap map, Health health, DiskProblems disks, List<String> notices) {
+      this(map, disks.addTo(health, map), health.status(), disks.anyFull(), notices);
     }
   }
 
@@ -167,7 +173,11 @@ public final class Coordination {
     for (String problem : otherProblems.stream().flatMap(each -> each.get().stream()).toList()) {
       health = health.with(Health.Status.YELLOW, problem);
     }
-    return new Checkup(map, withUnlevelWords(health, map), disks);
+    return new Checkup(
+        map,
+        withUnlevelWords(health, map),
+        disks,
+        TwoAnalyses.notices(map, roll, TextLibraries.JAVA));
   }
 
   /** The servers that are marked down, and that nobody should be advised to declare lost. */
@@ -193,7 +203,8 @@ public final class Coordination {
     while (true) {
       await(
           map ->
-              condition.test(new Checkup(map, health(map, List.of(), Set.of()), DiskProblems.NONE)),
+              condition.test(
+                  new Checkup(map, health(map, List.of(), Set.of()), DiskProblems.NONE, List.of())),
           timeout.minusNanos(Platform.nanoTime() - startNanos));
       Checkup checkup = checkup();
       if (condition.test(checkup)

@@ -39,6 +39,7 @@ import io.evenkeel.vitals.DiskReport;
 import io.evenkeel.vitals.DroppedHistory;
 import io.evenkeel.vitals.Joiner;
 import io.evenkeel.vitals.Logbook;
+import io.evenkeel.vitals.OtherJava;
 import io.evenkeel.vitals.Resources;
 import io.evenkeel.vitals.Stuck;
 import io.evenkeel.vitals.Troubles;
@@ -179,6 +180,7 @@ public final class ServerWiring implements AutoCloseable {
       all.add(new Stuck(self));
     }
     replication.joiners().forEach(server -> all.add(new Joiner(server)));
+    all.addAll(OtherJava.told(self, host.maps.current().featureLevel()));
     if (isCold()) {
       all.add(new Cold(self));
     }

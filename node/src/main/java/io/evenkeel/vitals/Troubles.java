@@ -48,6 +48,7 @@ public record Troubles(
     Codec.accept(Stuck.class);
     Codec.accept(Joiner.class);
     Codec.accept(Cold.class);
+    Codec.accept(OtherJava.class);
     Codec.accept(DroppedHistory.class);
   }
 

@@ -47,7 +47,9 @@ public final class Balances {
   }
 
   /** Adds what is wrong with the cluster to a reply, with the words that no move can level. */
-  static void putProblems(ObjectNode body, Health health, Coordination coordination) {
+  static void putProblems(
+      ObjectNode body, Coordination.Checkup checkup, Coordination coordination) {
+    Health health = checkup.health();
     List<String> unlevelable = coordination.unlevelable(patienceForWords(health)).join();
     ArrayNode all = body.putArray("problems");
     health.problems().forEach(all::add);
@@ -56,6 +58,7 @@ public final class Balances {
     }
     ArrayNode words = body.putArray("unlevelable_words");
     unlevelable.forEach(words::add);
+    checkup.notices().forEach(notice -> body.withArrayProperty("notices").add(notice));
   }
 
   /** An empty list says that all words are level, so only a root that may be silent is hurried. */

@@ -62,7 +62,7 @@ public final class ClusterHealth {
     Checkup checkup =
         coordination.awaitHealth(awaited, timeout.minusMillis(request.elapsedMillis()));
     boolean met = awaited.test(checkup);
-    ObjectNode body = describe(checkup.map(), checkup.health(), !met);
+    ObjectNode body = describe(checkup, !met);
     if (!hasIndex(checkup.map(), params)) {
       body.put("status", Health.Status.RED.toString());
     }
@@ -115,7 +115,9 @@ public final class ClusterHealth {
     };
   }
 
-  private ObjectNode describe(ClusterMap map, Health health, boolean timedOut) {
+  private ObjectNode describe(Checkup checkup, boolean timedOut) {
+    ClusterMap map = checkup.map();
+    Health health = checkup.health();
     CopyCounts copies = CopyCounts.of(map);
 
     ObjectNode body =
@@ -137,7 +139,7 @@ public final class ClusterHealth {
             .put("number_of_in_flight_fetch", 0)
             .put("task_max_waiting_in_queue_millis", 0)
             .put("active_shards_percent_as_number", copies.activePercent());
-    Balances.putProblems(body, health, coordination);
+    Balances.putProblems(body, checkup, coordination);
     return body;
   }
 }

@@ -75,7 +75,7 @@ public record Status(
                     .replace('_', '-'))
             .put("uncounted_shares", uncounted)
             .put("index", indexes.isEmpty() ? null : String.join(",", indexes));
-    Balances.putProblems(status, health, coordination);
+    Balances.putProblems(status, checkup, coordination);
     status
         .putObject("groups")
         .put("total", health.groups())

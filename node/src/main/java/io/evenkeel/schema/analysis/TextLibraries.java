@@ -8,12 +8,10 @@ import org.apache.lucene.util.Version;
  */
 public final class TextLibraries {
   /** Java takes on a new version of Unicode only with a feature release. */
+  public static final int JAVA = Runtime.version().feature();
+
   public static final int STAMP =
-      stamp(
-          Runtime.version().feature(),
-          Version.LATEST.major,
-          Version.LATEST.minor,
-          Version.LATEST.bugfix);
+      stamp(JAVA, Version.LATEST.major, Version.LATEST.minor, Version.LATEST.bugfix);
 
   private TextLibraries() {}
 
