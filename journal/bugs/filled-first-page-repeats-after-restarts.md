@@ -1,6 +1,6 @@
 # Pages by `from` in a point in time can repeat listings
 
-Status: partly fixed
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester, who read [the filling of first pages](spring-cursor-gets-an-empty-page.md). That was never released.
@@ -16,5 +16,11 @@ Kind: wrong answer
 The note was only in memory, so the second page still repeated listings if every keeper and the router had restarted. Each keeper now writes its last 10,000 such notes to the file `page-notes` in its data folder, before it answers. So the first later page of a search waits for an fsync.
 We first refused every page behind a written listing once most keepers had restarted. That needs no file, but refused pages that had lost nothing, which two tests forbid. `PointsInTimeTest.norOnceEveryNodeHasRestarted`.
 
-**Still open.** The note is lost if all three keepers are replaced, and the routers restart, between the two pages. `PointsInTimeTest.norOnceEveryKeeperHasBeenReplaced` drains them, and is expected to fail.
-Storing the note with the view would end that, but changes the record store's format. Naming the keepers in the point in time's id would miss one that returns with an empty disk, and would refuse sound pages while they are only down.
+**Replaced keepers.** The note was still lost if all three keepers were replaced, and the routers restarted, between the two pages. From feature level 18, a keeper hands its notes to each server that becomes one.
+A point in time also leaves the keepers a *token*, which travels with their notes. Only a keeper that has it is believed when it knows no note, so if all three go at once, the page is a 503. `PointsInTimeTest.norOnceEveryKeeperHasBeenReplaced` and `KeepersTest.aNoteUnderATokenIsHandedOnOrIsKnownToBeLost`.
+
+We first named the keepers in the id, and required two of them. That needs no handover, but refused sound pages in 3 of 10 seeds of `ScrollSimulationTest`, and after every drain of the first servers.
+
+A point in time now opens with a round to the keepers, once in 10 s on each router, and a search's first later page takes one more.
+
+**Limit.** A keeper that was away still has the token. It is believed if it returns just as all that took the note meanwhile are lost. A note is also dropped once 10,000 newer ones have been used.

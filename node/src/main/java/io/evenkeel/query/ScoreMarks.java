@@ -9,7 +9,8 @@ import java.time.Duration;
  * high bits say in which <em>period</em> of two minutes the first page was searched.
  *
  * <p>The highest bit tells the two kinds of marks apart, so that neither is read as the other. A
- * mark with that bit is <em>counted</em>, and rides just below its score.
+ * mark with that bit is <em>counted</em>: it names a version of one index's weights, and rides just
+ * below its score.
  */
 public final class ScoreMarks {
   /** How many of a mark's bits stand for the weights. */

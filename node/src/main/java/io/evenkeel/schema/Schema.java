@@ -153,6 +153,11 @@ public final class Schema {
         _ -> true);
   }
 
+  /** The mapping version that added its newest field. */
+  public int newestField() {
+    return byPath.values().stream().mapToInt(Mapped::since).max().orElse(0);
+  }
+
   /** The fields that those patterns name, and every field that holds their values. */
   public List<Glob> hiddenBy(List<Glob> patterns) {
     return HiddenFields.of(whole, patterns);

@@ -1,10 +1,11 @@
 package io.evenkeel.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.MapSource;
 import io.evenkeel.query.ScoreBasis;
 import io.evenkeel.query.ScoreMarks;
 import io.evenkeel.query.SearchRequest;
@@ -41,19 +42,14 @@ public final class CursorWeights {
 
   private static final Codec<Combination> COMBINATIONS = Codec.of(Combination.class);
 
-  /** The feature level from which all routers read counted marks. */
-  private static final int COUNTED_LEVEL = 17;
-
   static final int MARKS = (1 << Statistics.VERSION_BITS) - 1;
 
   private static final LoadingCache<Schema, Integer> READINGS =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(CursorWeights::hashOfReading);
 
   private final StatisticsClients statistics;
-  private final MapSource maps;
 
-  CursorWeights(StatisticsClients statistics, MapSource maps) {
-    this.maps = maps;
+  CursorWeights(StatisticsClients statistics) {
     this.statistics = statistics;
   }
 
@@ -87,33 +83,26 @@ public final class CursorWeights {
   }
 
   /** Marks are above 0, as versions are. */
-  int mark(Scoring scoring, int version) {
-    return mark(scoring, version, maps.current().featureLevel() >= COUNTED_LEVEL);
-  }
-
-  static int mark(Scoring scoring, int version, boolean counted) {
-    int weights = shifted(version, shift(scoring, counted));
-    long period = scoring.basis.period();
-    return counted ? ScoreMarks.counted(weights, period) : ScoreMarks.of(weights, period);
-  }
-
-  /** The version of the statistics that a mark names, if it was given for that scoring. */
-  static int versionOf(Scoring scoring, int mark) {
-    return shifted(ScoreMarks.weightsOf(mark), -shift(scoring, ScoreMarks.isCounted(mark)));
+  static int mark(Scoring scoring, int version) {
+    return ScoreMarks.counted(shifted(version, shift(scoring)), scoring.basis.period());
   }
 
   /**
-   * What a mark adds to its version. In a counted one, every other change to a search's scores adds
-   * a stride, so a mark from before it names a version that is too old to be kept. Level 16 has a
-   * hash of those changes.
+   * The version of the statistics that a mark names, if it was given for that scoring. It is 0 for
+   * one of a search of several indexes, or of one that weighed no term.
    */
-  private static long shift(Scoring scoring, boolean counted) {
-    Schema schema = Schema.parse(scoring.index.definition());
-    int field = scoring.basis.newestField();
-    return Statistics.VERSION_STRIDE * scoring.basis.period()
-        + (counted
-            ? Statistics.VERSION_STRIDE * ((long) schema.searchAnalyzerChanges() + field)
-            : Math.floorMod(Hashes.of(reading(schema) + " " + field), MARKS));
+  static int versionOf(Scoring scoring, int mark) {
+    return ScoreMarks.isCounted(mark) ? shifted(ScoreMarks.weightsOf(mark), -shift(scoring)) : 0;
+  }
+
+  /**
+   * What a mark adds to its version. Every other change to a search's scores adds a stride, so a
+   * mark from before it names no version that is kept.
+   */
+  private static long shift(Scoring scoring) {
+    int changes = Schema.parse(scoring.index.definition()).searchAnalyzerChanges();
+    return Statistics.VERSION_STRIDE
+        * (scoring.basis.period() + changes + scoring.basis.newestField());
   }
 
   /**
@@ -197,8 +186,11 @@ public final class CursorWeights {
 
   /** The statistics that a mark of one index stands for. */
   CompletableFuture<Statistics> find(Scoring scoring, int mark) {
-    return ofVersion(scoring.index, versionOf(scoring, mark))
-        .thenApply(found -> found.orElseThrow(CursorWeights::expired));
+    int version = versionOf(scoring, mark);
+    return version == 0
+        ? CompletableFuture.failedFuture(expired())
+        : ofVersion(scoring.index, version)
+            .thenApply(found -> found.orElseThrow(CursorWeights::expired));
   }
 
   /** The newest statistics of an index, once there are any. */
@@ -240,12 +232,17 @@ public final class CursorWeights {
             });
   }
 
-  /** Takes the first number from that one on which stands for no other marks. */
-  private CompletableFuture<Integer> register(
-      List<Scoring> indexes, List<Integer> marks, long number) {
+  /** Takes the first number from that one on which stands for no other indexes or marks. */
+  CompletableFuture<Integer> register(List<Scoring> indexes, List<Integer> marks, long number) {
     int mark = timed(1 + Math.floorMod(number, MARKS), indexes);
+    String key = key(indexes, mark);
     return notes()
-        .remember(key(indexes, mark), COMBINATIONS.encode(new Combination(marks)))
+        .remember("mark " + mark, key.getBytes(UTF_8))
+        .thenCompose(
+            outcome ->
+                outcome == KeptNotes.Outcome.KEY_TAKEN
+                    ? CompletableFuture.completedFuture(outcome)
+                    : notes().remember(key, COMBINATIONS.encode(new Combination(marks))))
         .thenCompose(
             outcome ->
                 outcome == KeptNotes.Outcome.KEY_TAKEN

@@ -88,7 +88,7 @@ public final class SearchService {
     cheap = track.apply(loop, Lane.CHEAP);
     costly = track.apply(costlyLoop, Lane.COSTLY);
     statistics = new StatisticsClients(costlyLoop, calls, maps, topology::allRouters, unpacking);
-    weights = new CursorWeights(statistics, maps);
+    weights = new CursorWeights(statistics);
     absences = new AbsenceWatch(costlyLoop, maps);
     views = new Views(costlyLoop, calls, maps, index -> costly.parts.documents.checkpoint(index));
   }
@@ -248,7 +248,7 @@ public final class SearchService {
     if (!fixed && !request.basis().weighsTerms()) {
       inScore = CursorWeights.unweighedMark(scorings, plan);
     } else if (used.version() != 0) {
-      inScore = weights.mark(scorings.getFirst(), used.version());
+      inScore = CursorWeights.mark(scorings.getFirst(), used.version());
     }
     Cursors.Mark mark = CursorWeights.checked(inScore, scorings, List.of(used), plan);
     return fixed ? mark : CursorWeights.verified(mark, plan);
@@ -272,7 +272,8 @@ public final class SearchService {
     if (mark == 0) {
       return lacked ? weights.newest(index) : null;
     }
-    boolean suffices = newest.version() != 0 && mark == weights.mark(scoring, newest.version());
+    boolean suffices =
+        newest.version() != 0 && mark == CursorWeights.mark(scoring, newest.version());
     return suffices ? null : weights.find(scoring, mark);
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.index.Edition;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.wire.Since;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,14 @@ final class Downloads {
     @Override
     public boolean bulky() {
       return true;
+    }
+
+    Part in(Stream<Published> kept) {
+      return kept.flatMap(each -> Stream.ofNullable(each.rare()))
+          .filter(rare -> rare.digest() == digest)
+          .findFirst()
+          .map(rare -> new Part(rare.parts().get(number)))
+          .orElseThrow(() -> ApiException.blocked("those counts are no longer kept"));
     }
   }
 

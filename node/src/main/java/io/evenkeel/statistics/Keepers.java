@@ -3,6 +3,7 @@ package io.evenkeel.statistics;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ShapeCache;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.tree.Succession;
 import java.util.List;
 
@@ -24,5 +25,19 @@ final class Keepers {
   /** The root is first. */
   List<ServerInfo> now() {
     return first.in(maps.current());
+  }
+
+  /** Whether that server is one. */
+  boolean include(Address server) {
+    return now().stream().anyMatch(each -> each.address().equals(server));
+  }
+
+  /** Those but that one. */
+  List<ServerInfo> besides(Address server) {
+    return now().stream().filter(each -> !each.address().equals(server)).toList();
+  }
+
+  int featureLevel() {
+    return maps.current().featureLevel();
   }
 }

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -32,8 +33,10 @@ import org.jspecify.annotations.Nullable;
  * that is kept. Thread-safe.
  */
 public final class KeptNotes {
-  /** A small note whose key begins so outlasts the keepers' restarts. */
-  public static final String LASTING = "from ";
+  /** A small note whose key begins so outlasts the keepers' restarts, and their replacement. */
+  static final String LASTING = "from ";
+
+  private static final byte[] TOKEN = {};
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -100,9 +103,10 @@ public final class KeptNotes {
   }
 
   /** Makes this server remember what it is told. */
-  static void serve(Loop loop, Calls calls, Path file) {
+  static void serve(Loop loop, Calls calls, Keepers keepers, Path file) {
     var kept = new Memory();
     var lasting = new NoteFile(loop, file);
+    NoteHandover.start(loop, calls, keepers, lasting);
     calls.serve(
         Exchange.class,
         Runnable::run,
@@ -124,23 +128,82 @@ public final class KeptNotes {
   }
 
   /**
-   * The keepers are first asked for a new key, since one that has restarted would take any note.
+   * Leaves these runs of the keepers a <em>token</em>: a lasting note that is found later only
+   * where their other lasting notes are. Gives its name, or nothing while some keeper may be of a
+   * release that hands no notes over. Fails with a 503 if none takes it.
    */
+  public CompletableFuture<OptionalLong> token() {
+    if (keepers.featureLevel() < NoteHandover.LEVEL) {
+      return completedFuture(OptionalLong.empty());
+    }
+    List<ServerInfo> all = keepers.now();
+    long token = Hashes.of(all.stream().map(ServerInfo::replica).toList().toString());
+    return poll(all, TOKEN, keeper -> tell(keeper, keyOf(token), TOKEN))
+        .thenApply(
+            outcome -> {
+              if (outcome != Outcome.KEPT) {
+                throw ApiException.unanswered("none of the servers that note pages has answered");
+              }
+              return OptionalLong.of(token);
+            });
+  }
+
+  private static String keyOf(long token) {
+    return LASTING + "token " + token;
+  }
+
+  /**
+   * Leaves a small note that lasts. Only a keeper that has the {@link #token} is believed when it
+   * knows no other note of the key, so there is no keeper once all of those are gone.
+   */
+  public CompletableFuture<Outcome> rememberUnder(OptionalLong token, String key, byte[] note) {
+    return remember(
+        LASTING + key,
+        note,
+        keeper ->
+            token.isEmpty()
+                ? completedFuture(true)
+                : ask(keeper, keyOf(token.getAsLong()))
+                    .thenApply(known -> Optional.ofNullable(known.note).orElseThrow()),
+        false);
+  }
+
+  /** Leaves a note in memory. This router has it even if no keeper does. */
   public CompletableFuture<Outcome> remember(String key, byte[] note) {
+    return remember(key, note, _ -> completedFuture(true), true);
+  }
+
+  private CompletableFuture<Known> ask(ServerInfo keeper, String key) {
+    return calls.call(keeper.address(), new Exchange(key, null), TIMEOUT);
+  }
+
+  /**
+   * The keepers are first asked for a new key, since one that has restarted would take any note.
+   *
+   * @param check fails for a keeper whose word on that is not to be taken
+   */
+  private CompletableFuture<Outcome> remember(
+      String key,
+      byte[] note,
+      Function<ServerInfo, CompletableFuture<?>> check,
+      boolean evenAlone) {
     byte[] known = own.get(key);
     CompletableFuture<Outcome> asked =
         known != null
             ? completedFuture(Arrays.equals(known, note) ? Outcome.KEPT : Outcome.KEY_TAKEN)
-            : poll(note, keeper -> calls.call(keeper.address(), new Exchange(key, null), TIMEOUT));
+            : poll(
+                keepers.now(),
+                note,
+                keeper -> check.apply(keeper).thenCompose(_ -> ask(keeper, key)));
     return asked
         .thenCompose(
             outcome ->
                 outcome == Outcome.KEPT
-                    ? poll(note, keeper -> tell(keeper, key, note))
+                    ? poll(keepers.now(), note, keeper -> tell(keeper, key, note))
                     : completedFuture(outcome))
         .whenComplete(
             (outcome, _) -> {
-              if (outcome != Outcome.KEY_TAKEN) {
+              if (outcome == Outcome.KEPT || (evenAlone && outcome != Outcome.KEY_TAKEN)) {
                 var _ = own.offer(key, note);
               }
             });
@@ -148,8 +211,7 @@ public final class KeptNotes {
 
   /** Completes once a keeper has another note, most have none, or all have been tried. */
   private CompletableFuture<Outcome> poll(
-      byte[] note, Function<ServerInfo, CompletableFuture<Known>> call) {
-    List<ServerInfo> all = keepers.now();
+      List<ServerInfo> all, byte[] note, Function<ServerInfo, CompletableFuture<Known>> call) {
     var outcome = new CompletableFuture<Outcome>();
     var agreed = new AtomicInteger();
     Consumer<Known> heard =
@@ -191,8 +253,7 @@ public final class KeptNotes {
         keepers.now().stream()
             .map(
                 keeper ->
-                    calls
-                        .call(keeper.address(), new Exchange(key, null), TIMEOUT)
+                    ask(keeper, key)
                         .handle(
                             (known, failure) -> {
                               if (failure == null && known.note != null) {

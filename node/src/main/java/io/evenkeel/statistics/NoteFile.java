@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A keeper's {@linkplain KeptNotes#LASTING lasting} notes. Confined to a loop. */
+/** A keeper's {@linkplain KeptNotes#rememberUnder lasting} notes. Confined to a loop. */
 final class NoteFile {
   private static final Logger LOG = LoggerFactory.getLogger(NoteFile.class);
   private static final Codec<Contents> CODEC = Codec.of(Contents.class);
@@ -58,13 +58,38 @@ final class NoteFile {
     return writes.get();
   }
 
+  /** The one that was used longest ago is first. */
+  Map<String, byte[]> all() {
+    return new LinkedHashMap<>(notes);
+  }
+
+  /** Takes those of another server's notes that it lacks. */
+  CompletableFuture<?> inherit(Map<String, byte[]> theirs) {
+    CompletableFuture<?> written = completedFuture(true);
+    for (var note :
+        theirs.entrySet().stream().filter(each -> !notes.containsKey(each.getKey())).toList()) {
+      written = add(note.getKey(), note.getValue());
+    }
+    return written;
+  }
+
   private boolean write() {
     try {
       DurableFiles.replace(file, CODEC.encode(new Contents(notes)));
       return true;
     } catch (IOException e) {
       LOG.debug("Notes on pages are kept only in memory", e);
+      forgetFile();
       return false;
+    }
+  }
+
+  /** After a restart, a file that lacks a note would pass for a whole one. */
+  private void forgetFile() {
+    try {
+      DurableFiles.delete(file);
+    } catch (IOException e) {
+      LOG.debug("Outdated notes on pages are left on disk", e);
     }
   }
 }

@@ -10,20 +10,17 @@ import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.wire.Since;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/**
- * Has the other routers fetch the versions that a refresh brought to this one, since the next
- * search may go to any of them. One that does not answer gets them from the {@link Announcements}.
- * Thread-safe.
- */
+/** What a router asks of the others about statistics. Thread-safe. */
 final class OtherRouters {
   static final int LEVEL = 16;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** Asks for a reply once the router has these versions, or newer ones. */
   @Since(LEVEL)
@@ -39,17 +36,22 @@ final class OtherRouters {
     this.routers = routers;
   }
 
-  /** Never fails. */
+  /** Those that are believed to run. */
+  List<Address> running() {
+    return routers.get().stream()
+        .filter(each -> !each.equals(calls.self()) && !calls.detector().isDown(each))
+        .sorted(Comparator.comparing(Address::toString))
+        .toList();
+  }
+
+  /**
+   * Has them fetch the versions that a refresh brought to this one, since the next search may go to
+   * any of them. One that does not answer gets them from the {@link Announcements}. Never fails.
+   */
   synchronized CompletableFuture<?> tell(Map<Edition, Integer> versions) {
     if (!versions.equals(last.versions)) {
       last = new CatchUp(versions);
-      answered =
-          Futures.all(
-              routers.get().stream()
-                  .filter(each -> !each.equals(calls.self()) && !calls.detector().isDown(each))
-                  .sorted(Comparator.comparing(Address::toString))
-                  .map(this::ask)
-                  .toList());
+      answered = Futures.all(running().stream().map(this::ask).toList());
     }
     return answered;
   }

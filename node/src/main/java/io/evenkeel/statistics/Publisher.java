@@ -6,12 +6,10 @@ import io.evenkeel.index.Counters;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
@@ -42,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class Publisher {
   private static final Duration SIZE_TIMEOUT = Sizes.TIMEOUT;
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A server whose loop has stood still for longer may have been replaced meanwhile. */
+  private static final Duration LONGEST_STANDSTILL = Duration.ofSeconds(3);
 
   /** Lends out the listings of an index that this server counts. */
   public interface ServingIndex {
@@ -88,6 +89,7 @@ public final class Publisher {
       Sizes sizes,
       Census census,
       Announcements announcements,
+      VersionNumbers numbers,
       Path indexFolder) {}
 
   private final Edition edition;
@@ -102,6 +104,7 @@ public final class Publisher {
   private final Downloads downloads;
   private final EditionVersions versions = new EditionVersions();
   private final VersionNumbers numbers;
+  private final VersionFile file;
 
   /** The version that each other keeper has been sent. */
   private final Map<Replica, Integer> shared = new HashMap<>();
@@ -118,7 +121,13 @@ public final class Publisher {
   /** Whether the last review found the size unchanged, and nothing to do. */
   private boolean settled;
 
-  private Publisher(Edition edition, Host host, @Nullable Publisher earlier) {
+  /** Whether another root may have published since this server's newest version. */
+  private boolean outdated;
+
+  private long lookedNanos;
+  private int rivalsSeen;
+
+  private Publisher(Edition edition, Host host) {
     this.edition = edition;
     loop = host.loop;
     calls = host.calls;
@@ -129,12 +138,11 @@ public final class Publisher {
     census = host.census;
     downloads = new Downloads(edition, calls);
     announcements = host.announcements;
-    numbers =
-        new VersionNumbers(
-            host.indexFolder.resolve(edition.folderName(), "statistics"),
-            earlier == null ? null : earlier.numbers);
+    numbers = host.numbers;
+    file = new VersionFile(host.indexFolder.resolve(edition.folderName(), "statistics"));
     mirror = new Mirror(edition, loop, calls, tree);
     recounts = new RecountSchedule(loop.nowNanos());
+    lookedNanos = loop.nowNanos();
   }
 
   /**
@@ -172,6 +180,7 @@ public final class Publisher {
       BiFunction<Edition, Counters, Size> own,
       Executor counting,
       Path indexFolder) {
+    var numbers = new VersionNumbers(indexFolder.resolveSibling("statistics-row"));
     var host =
         new Host(
             loop,
@@ -179,27 +188,22 @@ public final class Publisher {
             tree,
             maps,
             new Keepers(maps),
-            new Sizes(loop, calls, tree, maps, own),
+            new Sizes(loop, calls, tree, maps, own, numbers),
             new Census(loop, tree, maps, index, counting),
             new Announcements(),
+            numbers,
             indexFolder);
     var byEdition = new LinkedHashMap<Edition, Publisher>();
     Supplier<Map<Edition, Publisher>> current =
         () -> {
           ClusterMap map = maps.current();
           byEdition.keySet().removeIf(each -> each.hasEnded(map));
-          for (IndexInfo each : map.indexes()) {
-            Publisher searched =
-                byEdition.computeIfAbsent(
-                    Edition.searched(each), key -> new Publisher(key, host, null));
-            Edition next = Edition.next(each);
-            if (next != null) {
-              byEdition.computeIfAbsent(next, _ -> new Publisher(next, host, searched));
-            }
+          for (Edition each : Edition.all(map)) {
+            byEdition.computeIfAbsent(each, _ -> new Publisher(each, host));
           }
           return byEdition;
         };
-    KeptNotes.serve(loop, calls, indexFolder.resolveSibling("page-notes"));
+    KeptNotes.serve(loop, calls, host.keepers, indexFolder.resolveSibling("page-notes"));
     calls.serve(
         Fetch.class,
         loop,
@@ -212,9 +216,9 @@ public final class Publisher {
         loop,
         ask ->
             completedFuture(
-                Optional.ofNullable(current.get().get(ask.edition()))
-                    .flatMap(publisher -> publisher.part(ask))
-                    .orElseThrow(() -> ApiException.blocked("those counts are no longer kept"))));
+                ask.in(
+                    Optional.ofNullable(current.get().get(ask.edition())).stream()
+                        .flatMap(Publisher::held))));
     host.announcements.serve(loop, calls, () -> newestOf(byEdition.values()));
     loop.every(
         Sizes.PERIOD,
@@ -228,7 +232,7 @@ public final class Publisher {
     var versions = new LinkedHashMap<Edition, Integer>();
     for (Publisher each : publishers) {
       Published newest = each.versions.newest();
-      if (newest != null) {
+      if (newest != null && !each.isOutdated()) {
         versions.put(each.edition, newest.version());
       }
     }
@@ -245,11 +249,32 @@ public final class Publisher {
         .thenApply(found -> !found.none());
   }
 
+  /** To be called at least once a period. Once it says so, the terms are counted again. */
+  private boolean isOutdated() {
+    Published newest = versions.newest();
+    boolean away =
+        loop.nowNanos() - lookedNanos > LONGEST_STANDSTILL.toNanos()
+            || !keepers.include(calls.self())
+            || rivalsSeen != sizes.rivalsFound();
+    lookedNanos = loop.nowNanos();
+    rivalsSeen = sizes.rivalsFound();
+    if (away && newest != null && !outdated) {
+      outdated = true;
+      settled = false;
+      recounts.counted(Size.of(newest.listings()));
+      recounts.mayBeOld();
+    }
+    return outdated;
+  }
+
   private void tick(boolean polling) {
+    boolean current = !isOutdated();
     if (!tree.isRoot()) {
       return;
     }
-    share();
+    if (current) {
+      share();
+    }
     // An edition that is being built is counted only when that is asked for.
     if (lastReview.isDone() && (polling || !settled) && edition.isSearched(maps.current())) {
       lastReview = review(false);
@@ -289,16 +314,17 @@ public final class Publisher {
             loop);
   }
 
-  private Optional<Downloads.Part> part(Downloads.AskPart ask) {
-    return Stream.concat(versions.all(), Stream.ofNullable(mirror.held()))
-        .flatMap(each -> Stream.ofNullable(each.rare()))
-        .filter(rare -> rare.digest() == ask.digest())
-        .findFirst()
-        .map(rare -> new Downloads.Part(rare.parts().get(ask.number())));
+  private Stream<Published> held() {
+    return Stream.concat(versions.all(), Stream.ofNullable(mirror.held()));
   }
 
+  /** An outdated version replaces no other, and is only better than none. */
   private Fetch.Found newestUnless(int held) {
-    return Fetch.Found.unless(held, versions.newest());
+    Published newest = versions.newest();
+    if (newest != null && isOutdated()) {
+      return held == 0 ? Fetch.Found.of(newest.asPartial()) : new Fetch.Found(null, false);
+    }
+    return Fetch.Found.unless(held, newest);
   }
 
   private CompletableFuture<Void> review(boolean asked) {
@@ -314,6 +340,7 @@ public final class Publisher {
             poll -> {
               Size size = poll.sizes().get(edition);
               Published newest = versions.newest();
+              var _ = isOutdated();
               if (newest != null && newest.lacksRareTerms()) {
                 recounts.counted(Size.of(newest.listings())); // The feature level has risen since.
                 recounts.mayBeOld();
@@ -336,7 +363,7 @@ public final class Publisher {
   /** A root that has restarted goes on from what another keeper has. */
   private CompletableFuture<?> inherit() {
     return Futures.all(
-        otherKeepers().stream()
+        keepers.besides(calls.self()).stream()
             .map(
                 keeper ->
                     downloads
@@ -355,7 +382,7 @@ public final class Publisher {
 
   /** After all keepers have restarted, searches need not wait for a count, or get a partial one. */
   private void resume() {
-    Published noted = versions.newest() == null ? numbers.readNoted() : null;
+    Published noted = versions.newest() == null ? file.readNoted() : null;
     if (noted != null) {
       adopt(noted.asPartial());
     }
@@ -396,7 +423,12 @@ public final class Publisher {
   private void publish(Census.Result result, Size size, boolean whole) {
     // A count that lacks a server is none of this size, so it is made again.
     recounts.counted(whole ? size : Size.of(size.listings()));
-    int version = numbers.of(result.counts(), result.rare(), versions.newest(), loop.random());
+    int version =
+        file.numberOf(
+            result.counts(),
+            result.rare(),
+            versions.newest(),
+            last -> numbers.after(last, maps.current(), loop.random()));
     var published = new Published(version, result.counts(), size.listings(), result.rare());
     keep(whole ? published : published.asPartial());
     share();
@@ -408,10 +440,13 @@ public final class Publisher {
   }
 
   private void keep(Published published) {
+    outdated = false;
+    lookedNanos = loop.nowNanos();
+    rivalsSeen = sizes.rivalsFound();
     if (Boolean.TRUE.equals(published.partial())) {
       recounts.mayBeOld();
     }
-    numbers.note(published);
+    file.note(published);
     versions.keep(published, maps.current().indexes().size());
     announcements.announce();
   }
@@ -419,7 +454,7 @@ public final class Publisher {
   /** Hands the newest version to each keeper that lacks it. */
   private void share() {
     Published newest = versions.newest();
-    List<ServerInfo> others = otherKeepers();
+    List<ServerInfo> others = keepers.besides(calls.self());
     shared.keySet().retainAll(others.stream().map(ServerInfo::replica).toList());
     for (ServerInfo keeper : others) {
       if (newest != null
@@ -435,9 +470,5 @@ public final class Publisher {
                 loop);
       }
     }
-  }
-
-  private List<ServerInfo> otherKeepers() {
-    return keepers.now().stream().filter(keeper -> !keeper.address().equals(calls.self())).toList();
   }
 }

@@ -47,19 +47,31 @@ final class Sizes {
   /** When writes begin everywhere, the first few servers to say so are enough. */
   private static final int TELLERS_PER_PERIOD = 64;
 
-  /** It has the servers that are {@linkplain Counters excused} in each edition. */
-  record Ask(List<Edition> editions, @Since(Counters.LEVEL) Map<Edition, List<Integer>> excused)
+  /**
+   * @param excused the servers that are {@linkplain Counters excused} in each edition
+   * @param row the root's {@link VersionNumbers#highestRow}
+   */
+  record Ask(
+      List<Edition> editions,
+      @Since(Counters.LEVEL) Map<Edition, List<Integer>> excused,
+      @Since(Counters.LEVEL) Long row)
       implements Question<Answer> {
     Ask {
       excused = Objects.requireNonNullElse(excused, Map.of());
+      row = Objects.requireNonNullElse(row, 0L);
     }
   }
 
-  record Answer(Map<Edition, Size> sizes) {
+  /** It has the servers' {@link VersionNumbers#highestRow}. */
+  record Answer(Map<Edition, Size> sizes, @Since(Counters.LEVEL) Long row) {
+    Answer {
+      row = Objects.requireNonNullElse(row, 0L);
+    }
+
     Answer plus(Answer other) {
       var sum = new LinkedHashMap<>(sizes);
       other.sizes.forEach((edition, size) -> sum.merge(edition, size, Size::plus));
-      return new Answer(sum);
+      return new Answer(sum, Math.max(row, other.row));
     }
   }
 
@@ -82,9 +94,10 @@ final class Sizes {
   private final ShapeCache<Optional<Set<Integer>>> usualCounters =
       new ShapeCache<>(map -> new Counters(map, List.of()).all());
   private final SpacedCall<Poll> polls;
+  private final VersionNumbers numbers;
 
   // As any server.
-  private Answer given = new Answer(Map.of());
+  private Map<Edition, Size> given = Map.of();
   private Map<Edition, List<Integer>> excused = Map.of();
   private long givenNanos;
   private int turn;
@@ -93,9 +106,17 @@ final class Sizes {
   private Poll last = new Poll(Map.of(), List.of(), Map.of());
   private ClusterMap polledIn = ClusterMap.EMPTY;
   private boolean unsettled;
+  private long toldRow;
+  private int rivalsFound;
 
   Sizes(
-      Loop loop, Calls calls, Tree tree, MapSource maps, BiFunction<Edition, Counters, Size> own) {
+      Loop loop,
+      Calls calls,
+      Tree tree,
+      MapSource maps,
+      BiFunction<Edition, Counters, Size> own,
+      VersionNumbers numbers) {
+    this.numbers = numbers;
     this.loop = loop;
     this.calls = calls;
     this.tree = tree;
@@ -119,6 +140,11 @@ final class Sizes {
     return polls.get();
   }
 
+  /** How many of this server's polls have shown that another root had published meanwhile. */
+  int rivalsFound() {
+    return rivalsFound;
+  }
+
   /** To be called once a period. Says whether this server, as the root, is about to poll. */
   boolean tick() {
     loop.requireInLoop();
@@ -137,6 +163,7 @@ final class Sizes {
     }
     boolean due =
         unsettled
+            || toldRow != numbers.highestRow()
             || !ShapeCache.isSame(polledIn, map)
             || wasAskedOver(LONGEST_QUIET)
             || hasChanged(map);
@@ -160,10 +187,11 @@ final class Sizes {
     excused = ask.excused;
     given = measure(ask.editions);
     givenNanos = loop.nowNanos();
-    return completedFuture(given);
+    numbers.heard(ask.row);
+    return completedFuture(new Answer(given, numbers.highestRow()));
   }
 
-  private Answer measure(List<Edition> editions) {
+  private Map<Edition, Size> measure(List<Edition> editions) {
     var sizes = new LinkedHashMap<Edition, Size>();
     ClusterMap map = maps.current();
     for (Edition edition : editions) {
@@ -171,7 +199,7 @@ final class Sizes {
       sizes.put(
           edition, size.ready() ? size : new Size(size.listings(), size.stamp(), false, self(map)));
     }
-    return new Answer(sizes);
+    return sizes;
   }
 
   private List<Integer> self(ClusterMap map) {
@@ -194,7 +222,7 @@ final class Sizes {
   }
 
   private CompletableFuture<Poll> gatherOnce() {
-    var ask = new Ask(Edition.all(maps.current()), toExcuse());
+    var ask = new Ask(Edition.all(maps.current()), toExcuse(), numbers.highestRow());
     return tree.gather(ask, TIMEOUT).thenApplyAsync(gathered -> note(ask, gathered), loop);
   }
 
@@ -214,6 +242,11 @@ final class Sizes {
 
   private Poll note(Ask ask, Gathered<Answer> gathered) {
     Answer answer = gathered.answer();
+    if (answer != null && answer.row > numbers.highestRow()) {
+      rivalsFound++;
+      numbers.heard(answer.row);
+    }
+    toldRow = ask.row;
     var poll = new Poll(answer == null ? Map.of() : answer.sizes, gathered.missing(), ask.excused);
     unsettled |= !poll.equals(last) || anyIsSilent(poll.missing);
     last = poll;

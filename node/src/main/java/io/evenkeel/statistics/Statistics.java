@@ -20,8 +20,7 @@ public final class Statistics implements TermStatistics {
   public static final int VERSION_BITS = ScoreMarks.WEIGHT_BITS;
 
   /**
-   * Versions leap only by multiples of this, and fewer are kept. So no two that are kept differ by
-   * such a multiple.
+   * No two kept versions of an edition differ by a multiple of this: see {@link VersionNumbers}.
    */
   public static final int VERSION_STRIDE = 512;
 
@@ -36,6 +35,7 @@ public final class Statistics implements TermStatistics {
   private static final Field UNKNOWN =
       new Field(0, new FieldCounts(0, 0, new byte[0]), new LongLongHashMap());
 
+  private final Published published;
   private final int version;
   private final long listings;
   private final boolean partial;
@@ -50,6 +50,7 @@ public final class Statistics implements TermStatistics {
   private final Map<String, Field> fields = new HashMap<>();
 
   Statistics(Published published) {
+    this.published = published;
     version = published.version();
     listings = published.listings();
     partial = Boolean.TRUE.equals(published.partial());
@@ -70,6 +71,15 @@ public final class Statistics implements TermStatistics {
     long terms = Hashes.of(counts.terms(), 0, counts.terms().length);
     digest +=
         Hashes.of(List.of(name, counts.docCount(), counts.sumTotalTermFreq(), terms).toString());
+  }
+
+  Published published() {
+    return published;
+  }
+
+  /** Whether some listings may not have been counted. */
+  boolean isPartial() {
+    return partial;
   }
 
   /** Whether these lack listings that those have counted, and so would give worse scores. */

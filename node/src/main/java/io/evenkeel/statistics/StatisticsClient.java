@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class StatisticsClient {
   private static final Duration LONGEST_DECLINED = Duration.ofSeconds(10);
 
   private static final int VERSIONS_KEPT = 4;
+  private static final int MOST_LENDERS = 3;
   private static final int MOST_SERVERS_WITHOUT_MIRRORS = 64;
   private static final int MIRRORS = 4;
 
@@ -46,6 +48,7 @@ public final class StatisticsClient {
   private final Downloads downloads;
   private final MapSource maps;
   private final Keepers keepers;
+  private final Supplier<List<Address>> otherRouters;
   private final Executor unpacking;
   private final Cache<Integer, Statistics> seen =
       Caffeine.newBuilder().maximumSize(VERSIONS_KEPT).build();
@@ -58,16 +61,21 @@ public final class StatisticsClient {
   private long fetchesBegun;
   private long newestFetch;
 
+  /** The routers that were asked for fuller counts than the first here. */
+  private volatile List<Address> lenders = List.of();
+
   StatisticsClient(
       Edition edition,
       Loop loop,
       Calls calls,
       MapSource maps,
       Keepers keepers,
+      Supplier<List<Address>> otherRouters,
       Executor unpacking) {
     this.edition = edition;
     this.maps = maps;
     this.keepers = keepers;
+    this.otherRouters = otherRouters;
     this.unpacking = unpacking;
     this.calls = calls;
     downloads = new Downloads(edition, calls);
@@ -165,6 +173,10 @@ public final class StatisticsClient {
         version == declined && loop.nowNanos() - declinedNanos < LONGEST_DECLINED.toNanos();
     if (version != newest.version() && !isDeclined && (isNews || lastFetch.isDone())) {
       fetch();
+    } else if (newest.isPartial() && lenders.isEmpty() && lastFetch.isDone()) {
+      // It may have started before it knew of the other routers.
+      long begun = nextTicket();
+      lastFetch = fullest(newest).thenAccept(statistics -> adopt(statistics, begun));
     }
   }
 
@@ -250,7 +262,41 @@ public final class StatisticsClient {
     return reply
         .thenApplyAsync(
             found -> Optional.ofNullable(found.published()).map(this::unpack), unpacking)
+        .thenCompose(
+            found ->
+                found.filter(each -> each.isPartial() && newest.version() == 0).isPresent()
+                    ? fullest(found.orElseThrow()).thenApply(Optional::of)
+                    : completedFuture(found))
         .exceptionally(_ -> Optional.empty());
+  }
+
+  /**
+   * Those partial counts, or fuller ones that another router has from before the servers went away.
+   * Never fails.
+   */
+  private CompletableFuture<Statistics> fullest(Statistics partial) {
+    List<Address> asked = otherRouters.get().stream().limit(MOST_LENDERS).toList();
+    lenders = asked;
+    CompletableFuture<Statistics> best = completedFuture(partial);
+    for (Address router : asked) {
+      best =
+          best.thenCompose(
+              held -> held.equals(partial) ? borrow(router, partial) : completedFuture(held));
+    }
+    return best;
+  }
+
+  private CompletableFuture<Statistics> borrow(Address router, Statistics partial) {
+    return downloads
+        .call(router, new Fetch.Newest(edition, partial.version(), false), OtherRouters.TIMEOUT)
+        .thenApplyAsync(
+            found ->
+                Optional.ofNullable(found.published())
+                    .map(this::unpack)
+                    .filter(partial::fallShortOf)
+                    .orElse(partial),
+            unpacking)
+        .exceptionally(_ -> partial);
   }
 
   private Statistics unpack(Published published) {

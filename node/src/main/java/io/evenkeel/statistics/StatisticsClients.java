@@ -1,5 +1,7 @@
 package io.evenkeel.statistics;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Address;
@@ -9,6 +11,7 @@ import io.evenkeel.runtime.Loop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +34,7 @@ public final class StatisticsClients {
     this.maps = maps;
     var keepers = new Keepers(maps);
     notes = new KeptNotes(loop, calls, keepers);
-    start = id -> new StatisticsClient(id, loop, calls, maps, keepers, unpacking);
+    start = id -> new StatisticsClient(id, loop, calls, maps, keepers, others::running, unpacking);
     maps.subscribe(
         loop,
         map -> {
@@ -40,6 +43,24 @@ public final class StatisticsClients {
         });
     new Announcements.Watcher(loop, calls, keepers, this::announced).start();
     calls.serve(OtherRouters.CatchUp.class, loop, this::catchUp);
+    calls.serve(Fetch.class, loop, fetch -> completedFuture(lend(fetch)));
+    calls.serve(
+        Downloads.AskPart.class,
+        loop,
+        ask -> completedFuture(ask.in(held(ask.edition()).stream())));
+  }
+
+  /** For a router that has started while the servers have only partial counts. */
+  private Fetch.Found lend(Fetch fetch) {
+    return fetch instanceof Fetch.Newest(Edition edition, int version, _)
+        ? Fetch.Found.unless(version, held(edition).orElse(null))
+        : Fetch.Found.NONE;
+  }
+
+  private Optional<Published> held(Edition edition) {
+    return Optional.ofNullable(byEdition.get(edition))
+        .map(client -> client.newest().published())
+        .filter(published -> published.version() != 0);
   }
 
   private CompletableFuture<Boolean> catchUp(OtherRouters.CatchUp request) {

@@ -1,155 +1,105 @@
 package io.evenkeel.statistics;
 
+import static io.evenkeel.statistics.Statistics.VERSION_STRIDE;
+
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.DurableFiles;
-import io.evenkeel.wire.Codec;
-import io.evenkeel.wire.Hashes;
-import io.evenkeel.wire.MalformedException;
+import io.evenkeel.schema.Schema;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the counts that one server publishes for one edition. A cursor names its counts by that
- * number alone, so numbers rise until all have been used. The newest is noted in a file, with its
- * counts, so that numbers and scores go on from there after all keepers have restarted. Confined to
- * a loop.
+ * Numbers the versions of all editions, so that a cursor's mark stands for one of them alone.
+ *
+ * <p>Numbers form a table that is a {@linkplain Statistics#VERSION_STRIDE stride} wide. A mark lies
+ * in its version's column, one row further for each change of mapping that its search has seen. So
+ * versions in a column are put further apart than any index has such changes. An edition goes
+ * through the columns in turn, and never keeps two versions in one.
+ *
+ * <p>Rows are counted without end, and wrap only in a number. Every server notes the highest that a
+ * root has used, which travels with the {@link Sizes} polls, and a new root goes on past that.
+ * Confined to a loop.
  */
 final class VersionNumbers {
-  private static final Codec<TermCounts> CODEC = Codec.of(TermCounts.class);
-  private static final int HEAD_BYTES = 2 * (Long.BYTES + Integer.BYTES);
-  private static final int ALL = (1 << Statistics.VERSION_BITS) - 1;
+  /** The last rows stay free for the marks of those before them. */
+  private static final int ROWS = (1 << Statistics.VERSION_BITS) / VERSION_STRIDE - 1024;
 
-  /** A new root passes over the numbers that the last one may have given to routers alone. */
-  private static final int LEAST_LEAP = 1 << 16;
+  /** For the changes of mapping that come while a version is kept. */
+  private static final int SPARE_ROWS = 64;
 
-  /** A redefinition passes over all that the edition before may give until it ends. */
-  private static final int EDITION_LEAP = 1 << 21;
+  private static final int LEAPS = 256;
 
   private final Path file;
-  private final @Nullable VersionNumbers earlier;
-  private int lastGiven;
 
-  /** The newest version of the server's last run, or 0. */
-  private int noted;
+  /** The last row that this server has used in each column, or a higher one that it has heard. */
+  private final long[] lastRows = new long[VERSION_STRIDE];
 
-  private long notedDigest;
+  private long highestRow;
+  private long notedRow;
+  private boolean highestIsOwn;
 
-  /** The newest version that has been noted, in this run or the last, or 0. */
-  private int newestNoted;
-
-  /** {@code earlier} are those of the edition that this one is to replace. */
-  VersionNumbers(Path file, @Nullable VersionNumbers earlier) {
-    this.earlier = earlier;
+  VersionNumbers(Path file) {
     this.file = file;
     try (var in = new DataInputStream(Files.newInputStream(file))) {
-      notedDigest = in.readLong();
-      noted = in.readInt() & ALL;
-      newestNoted = noted;
+      highestRow = in.readLong();
+      notedRow = highestRow;
     } catch (IOException _) {
-      // The server has kept no version, so numbering starts at random.
+      // The other servers have it too.
     }
   }
 
-  /** Notes the newest version. A power cut leaves this one or the one before. */
-  void note(Published newest) {
-    newestNoted = newest.version();
-    try {
-      DurableFiles.replace(file, out -> write(newest, new DataOutputStream(out)));
-    } catch (IOException _) {
-      // The disk is full, or the index's folder is not there.
+  /** The highest row that is known to have been used, or 0. */
+  long highestRow() {
+    return highestRow;
+  }
+
+  /** Takes another server's {@link #highestRow}. */
+  void heard(long row) {
+    if (row > highestRow) {
+      highestRow = row;
+      highestIsOwn = false;
+      note();
     }
   }
 
-  private static void write(Published newest, DataOutputStream out) throws IOException {
-    byte[] counts = CODEC.encode(newest.counts());
-    out.write(
-        ByteBuffer.allocate(HEAD_BYTES)
-            .putLong(digest(counts, newest.rare(), newest.version()))
-            .putInt(newest.version())
-            .putLong(newest.listings())
-            .putInt(counts.length)
-            .array());
-    out.write(counts);
-    RareCounts rare = newest.rare();
-    if (rare != null) {
-      write(rare, out);
+  /** A new number for an edition whose newest version is that one, or 0 if it has none. */
+  int after(int version, ClusterMap map, RandomGenerator random) {
+    int apart = SPARE_ROWS + mostChanges(map);
+    if (!highestIsOwn) {
+      // The last root may have used a row more than it has told. Two servers that both take
+      // themselves for the root leap differently.
+      highestRow += apart + random.nextInt(highestRow == 0 ? ROWS : LEAPS);
+      highestIsOwn = true;
+      Arrays.fill(lastRows, highestRow);
     }
+    int column = version == 0 ? random.nextInt(VERSION_STRIDE) : version % VERSION_STRIDE;
+    lastRows[column] += apart;
+    highestRow = Math.max(highestRow, lastRows[column]);
+    note();
+    return 1 + Math.floorMod(lastRows[column], ROWS) * VERSION_STRIDE + column;
   }
 
-  /** The version in the file, if that is whole. An earlier release noted no counts. */
-  @Nullable Published readNoted() {
-    try (var in = new DataInputStream(Files.newInputStream(file))) {
-      long digest = in.readLong();
-      int version = in.readInt();
-      long listings = in.readLong();
-      byte[] counts = in.readNBytes(Math.max(0, in.readInt()));
-      RareCounts rare = digest == digest(counts, null, version) ? null : readRare(in);
-      return digest == digest(counts, rare, version)
-          ? new Published(version, CODEC.decode(counts), listings, rare)
-          : null;
-    } catch (IOException | MalformedException _) {
-      return null;
+  private static int mostChanges(ClusterMap map) {
+    return map.indexes().stream()
+        .map(index -> Schema.parse(index.definition()))
+        .mapToInt(schema -> schema.newestField() + schema.searchAnalyzerChanges())
+        .max()
+        .orElse(0);
+  }
+
+  private void note() {
+    if (notedRow != highestRow) {
+      try {
+        DurableFiles.replace(file, out -> new DataOutputStream(out).writeLong(highestRow));
+        notedRow = highestRow;
+      } catch (IOException _) {
+        // The disk is full. The other servers note it too.
+      }
     }
-  }
-
-  private static void write(RareCounts rare, DataOutputStream out) throws IOException {
-    out.writeLong(rare.floor());
-    out.writeInt(rare.partCount());
-    for (byte[] part : rare.parts()) {
-      out.writeInt(part.length);
-      out.write(part);
-    }
-  }
-
-  private static RareCounts readRare(DataInputStream in) throws IOException {
-    long floor = in.readLong();
-    List<byte[]> parts = new ArrayList<>();
-    for (int left = in.readInt(); left > 0; left--) {
-      parts.add(in.readNBytes(Math.max(0, in.readInt())));
-    }
-    return RareCounts.of(floor, parts);
-  }
-
-  private static long digest(TermCounts counts, @Nullable RareCounts rare, int version) {
-    return digest(CODEC.encode(counts), rare, version);
-  }
-
-  private static long digest(byte[] counts, @Nullable RareCounts rare, int version) {
-    return Hashes.of(counts, 0, counts.length) + (rare == null ? 0 : rare.digest()) + version;
-  }
-
-  private static int leap(RandomGenerator random) {
-    return random.nextInt(LEAST_LEAP, 8 * LEAST_LEAP) & -Statistics.VERSION_STRIDE;
-  }
-
-  /** The number of the counts that follow those. It stays the same if they do. */
-  int of(
-      TermCounts counts,
-      @Nullable RareCounts rare,
-      @Nullable Published newest,
-      RandomGenerator random) {
-    int last = newest == null ? noted : newest.version();
-    if (last == 0) {
-      int before = earlier == null ? 0 : earlier.newestNoted;
-      lastGiven =
-          1 + (before == 0 ? random.nextInt(ALL) : (before + EDITION_LEAP + leap(random)) % ALL);
-    } else if (newest != null
-        && digest(counts, rare, last) == digest(newest.counts(), newest.rare(), last)) {
-      return last;
-    } else if (noted != 0 && digest(counts, rare, noted) == notedDigest) {
-      return noted;
-    } else {
-      // Two servers that both take themselves for the root leap differently.
-      int skipped = last == lastGiven ? 0 : leap(random);
-      lastGiven = 1 + (last + skipped) % ALL;
-    }
-    return lastGiven;
   }
 }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.index.Recheck;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.query.ScoreBasis;
 import io.evenkeel.query.ScoreMarks;
 import io.evenkeel.query.SearchParser;
@@ -16,19 +18,23 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.Hit;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Editions;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
 import io.evenkeel.statistics.Statistics;
+import io.evenkeel.statistics.StatisticsClients;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
-import io.evenkeel.testing.KnownBug;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -135,31 +141,36 @@ class CursorsTest {
     for (int field = 0; field < 1000; field++) {
       var scoring = new CursorWeights.Scoring(INDEX, new ScoreBasis(field, true, 0));
       for (int version = 1; version <= 256; version++) {
-        marks.add(CursorWeights.mark(scoring, version, true));
+        marks.add(CursorWeights.mark(scoring, version));
       }
     }
 
     assertThat(marks.size()).as("the distinct marks").isEqualTo(256_000);
   }
 
-  /** Each index's numbers start at random, so the first may have any. The second keeps 256. */
   @Test
-  @KnownBug(value = "k13-cursor-gets-other-weights", failsAt = "the marks that fit")
-  void noMarkOfOneIndexStandsForAVersionThatAnotherKeeps() {
-    var basis = new ScoreBasis(0, true, 0);
-    var first = new CursorWeights.Scoring(INDEX, basis);
-    var second =
-        new CursorWeights.Scoring(new IndexInfo(2, "other", INDEX.definition(), 1, 0), basis);
+  void theMarkOfASearchOfSeveralIndexesNamesNoVersionOfOne() {
+    var scoring = new CursorWeights.Scoring(INDEX, new ScoreBasis(0, true, 0));
 
-    IntStream read =
-        IntStream.rangeClosed(1, 65_536)
-            .map(
-                version ->
-                    CursorWeights.versionOf(second, CursorWeights.mark(first, version, true)));
+    assertThat(
+            IntStream.rangeClosed(1, 65_536)
+                .map(mark -> CursorWeights.versionOf(scoring, ScoreMarks.of(mark, 0)))
+                .distinct())
+        .containsExactly(0);
+  }
 
-    assertThat(read.filter(version -> version > 9000 && version <= 9256).count())
-        .as("the marks that fit")
-        .isZero();
+  @Test
+  void norDoTwoSetsOfIndexesShareAMark() {
+    var world = new SimWorld(1);
+    SimNode node = world.boot(new Address("router", 1));
+    var maps = new LocalCoordinator(ClusterMap.EMPTY, world::nowNanos);
+    var weights = new CursorWeights(new StatisticsClients(node, node.calls(), maps, Set::of, node));
+    var other =
+        new CursorWeights.Scoring(
+            new IndexInfo(2, "other", INDEX.definition(), 1, 0), new ScoreBasis(0, true, 0));
+
+    assertThat(weights.register(List.of(scoring(INDEX.definition())), List.of(1), 7).resultNow())
+        .isNotEqualTo(weights.register(List.of(other), List.of(1), 7).resultNow());
   }
 
   @Test
@@ -174,22 +185,19 @@ class CursorsTest {
         Editions.begin(
             Schema.parse(before), StrictJson.stored(settings.formatted("carer")), 2, 0, 17);
 
-    assertThat(
-            CursorWeights.versionOf(
-                scoring(changed), CursorWeights.mark(scoring(before), 9000, true)))
+    assertThat(CursorWeights.versionOf(scoring(changed), CursorWeights.mark(scoring(before), 9000)))
         .isEqualTo(9000 - Statistics.VERSION_STRIDE);
   }
 
-  /** So a router needs neither to know when the level rose, nor to try both readings. */
   @ParameterizedTest
   @ValueSource(floats = {SCORE, 1, 2, -1, Float.MIN_VALUE, Float.MIN_NORMAL, Float.MAX_VALUE, 0})
-  void aMarkOfEitherLevelSaysHowToReadItAndLeavesItsScore(float score) {
+  void aMarkNamesItsVersionAndLeavesItsScore(float score) {
     var random = new SplittableRandom(2);
     for (int i = 0; i < 2000; i++) {
       long period = score == 0 || i % 4 < 2 ? 15_000_000 + i : 0;
       var scoring = new CursorWeights.Scoring(INDEX, new ScoreBasis(i, true, period));
       int version = 1 + random.nextInt(VERSION);
-      double shown = ScoreMarks.marked(score, CursorWeights.mark(scoring, version, i % 2 == 0));
+      double shown = ScoreMarks.marked(score, CursorWeights.mark(scoring, version));
 
       assertThat((float) shown).isEqualTo(score);
       assertThat(CursorWeights.versionOf(scoring, ScoreMarks.in(shown, period != 0)))
@@ -202,7 +210,7 @@ class CursorsTest {
   void aScoreThatHasLostDigitsNamesNoOtherKeptVersion(int digits) {
     CursorWeights.Scoring scoring = scoring(INDEX.definition());
     for (int version = 5000; version < 5256; version++) {
-      double shown = ScoreMarks.marked(SCORE, CursorWeights.mark(scoring, version, true));
+      double shown = ScoreMarks.marked(SCORE, CursorWeights.mark(scoring, version));
       double sent = new BigDecimal(shown).round(new MathContext(digits)).doubleValue();
       int named = CursorWeights.versionOf(scoring, ScoreMarks.in(sent, false));
 

@@ -17,7 +17,6 @@ import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tree.Tree;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +24,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -50,6 +51,7 @@ class KeepersTest {
   private final SimNode[] nodes = new SimNode[SERVERS];
   private final int[] listings = {10, 10, 10, 10};
   private final boolean[] rebuilding = new boolean[SERVERS];
+  private String title = "nurse";
   private int routers;
   private int before;
 
@@ -77,8 +79,7 @@ class KeepersTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void othersCountForAServerThatIsSilentOrHasClosedItsIndex(boolean silent) {
-    maps.apply(maps.current().raising(FeatureLevel.NEWEST));
-    Stream.of(nodes).forEach(node -> node.level().raise(FeatureLevel.NEWEST));
+    raiseTheLevel();
     if (silent) {
       nodes[1].crash(false);
     } else {
@@ -108,13 +109,26 @@ class KeepersTest {
     assertThat(router.newest().docCount("title")).isEqualTo(40);
   }
 
-  @Test
-  @KnownBug(value = "survivor-publishes-partial-counts", failsAt = "the listings counted")
-  void soDoesOneThatStartsMeanwhile() {
-    newRouter();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesOneThatStartsMeanwhile(boolean knowsTheOther) {
+    var roster = new HashSet<Address>();
+    SimNode first = world.boot(new Address("router-first", 1));
+    new StatisticsClients(first, first.calls(), maps, Set::of, first);
+    world.runFor(Duration.ofSeconds(5));
     loseEveryKeeper();
+    if (knowsTheOther) {
+      roster.add(first.self());
+    }
+    SimNode late = world.boot(new Address("router-late", 1));
+    StatisticsClient router =
+        new StatisticsClients(late, late.calls(), maps, () -> roster, late)
+            .of(Edition.searched(maps.current().indexes().getFirst()));
+    assertThat(awaited(router.first()).docCount("title")).isEqualTo(knowsTheOther ? 40 : 10);
 
-    assertThat(newRouter().newest().docCount("title")).as("the listings counted").isEqualTo(40);
+    roster.add(first.self());
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(router.newest().docCount("title")).as("the listings counted").isEqualTo(40);
   }
 
   @Test
@@ -133,6 +147,38 @@ class KeepersTest {
     boot(0);
 
     assertThat(newRouter().newest().version()).isEqualTo(before);
+  }
+
+  /** The index is large, and has as many listings as it had, so no recount is due by its size. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRootThatReturnsDoesNotBringBackItsOldCounts(boolean paused) {
+    raiseTheLevel();
+    listings[1] = 10_000;
+    SimNode node = world.boot(new Address("router-lasting", 1));
+    StatisticsClient router =
+        new StatisticsClients(node, node.calls(), maps, Set::of, node)
+            .of(Edition.searched(maps.current().indexes().getFirst()));
+    world.runFor(Duration.ofSeconds(15));
+    Replica first = maps.current().server(0).replica();
+    if (paused) {
+      nodes[0].pause();
+    }
+    maps.apply(new Command.MarkServer(first, false));
+    listings[1] = 5_000;
+    world.runFor(Duration.ofSeconds(15));
+    listings[1] = 10_000;
+    title = "cook";
+    world.runFor(Duration.ofSeconds(15));
+    assertThat(router.newest().docFreq("title", "cook")).isEqualTo(10_030);
+
+    maps.apply(new Command.MarkServer(first, true));
+    nodes[0].resume();
+    for (int i = 0; i < 150; i++) {
+      world.runFor(Duration.ofMillis(100));
+      assertThat(router.newest().docFreq("title", "cook")).isEqualTo(10_030);
+    }
+    assertThat(newRouter().newest().docFreq("title", "cook")).isEqualTo(10_030);
   }
 
   @Test
@@ -236,12 +282,51 @@ class KeepersTest {
     assertThat(outcomes).containsOnly(KeptNotes.Outcome.KEY_TAKEN);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNoteUnderATokenIsHandedOnOrIsKnownToBeLost(boolean oneByOne) {
+    raiseTheLevel();
+    KeptNotes notes = newRoutersNotes();
+    OptionalLong token = awaited(notes.token());
+    assertThat(awaited(notes.rememberUnder(token, "key", NOTE))).isEqualTo(KeptNotes.Outcome.KEPT);
+    for (int keeper = 0; keeper < 3; keeper++) {
+      nodes[keeper].crash(false);
+      maps.apply(new Command.MarkServer(maps.current().server(keeper).replica(), false));
+      world.runFor(Duration.ofSeconds(oneByOne ? 3 : 0));
+    }
+    awaited(newRoutersNotes().token());
+
+    KeptNotes other = newRoutersNotes();
+    for (int i = 0; i < 2; i++) {
+      assertThat(awaited(other.rememberUnder(token, "key", new byte[] {9})))
+          .isEqualTo(oneByOne ? KeptNotes.Outcome.KEY_TAKEN : KeptNotes.Outcome.NO_KEEPER);
+    }
+  }
+
+  private void raiseTheLevel() {
+    maps.apply(maps.current().raising(FeatureLevel.NEWEST));
+    Stream.of(nodes).forEach(node -> node.level().raise(FeatureLevel.NEWEST));
+  }
+
   @Test
   void theSameCountsOfAnotherIndexAreAnotherVersion() {
     maps.apply(new Command.DeleteIndex(maps.current().indexes().getFirst().id()));
     createIndex();
 
     assertThat(newRouter().newest().version()).isNotIn(0, before);
+  }
+
+  @Test
+  void aRootThatWasNoKeeperNumbersPastTheLastOneThoughItHasRestarted() {
+    Stream.of(nodes).forEach(node -> node.level().raise(FeatureLevel.NEWEST));
+    listings[1]++;
+    int last = newRouter().newest().version();
+    world.runFor(Duration.ofMinutes(2));
+    boot(3);
+    loseEveryKeeper();
+
+    int rows = (newRouter().newest().version() - last) / Statistics.VERSION_STRIDE;
+    assertThat(rows).isBetween(64, 500);
   }
 
   @Test
@@ -275,7 +360,7 @@ class KeepersTest {
     listings[1]++;
     IntStream.range(0, SERVERS).forEach(this::boot);
     int leap = Math.floorMod(newRouter().newest().version() - last, (1 << 24) - 1);
-    assertThat(leap).isBetween(1 << 16, 1 << 19);
+    assertThat(leap).isGreaterThan(1 << 16);
     assertThat(leap % Statistics.VERSION_STRIDE).isOne();
   }
 
@@ -371,7 +456,7 @@ class KeepersTest {
   }
 
   private Path indexFolder(int server) {
-    Path own = folder.resolve("server-" + server);
+    Path own = folder.resolve("server-" + server, "index");
     Edition.all(maps.current()).forEach(each -> own.resolve(each.folderName()).toFile().mkdirs());
     return own;
   }
@@ -385,7 +470,7 @@ class KeepersTest {
           public <T> T read(
               Edition edition, Counters counters, Function<ServedListings, T> reading) {
             int count = MockShares.countedBy(server, counters).map(each -> listings[each]).sum();
-            String[] titles = Collections.nCopies(count, "nurse").toArray(String[]::new);
+            String[] titles = Collections.nCopies(count, title).toArray(String[]::new);
             return reading.apply(new ServedListings(SmallIndex.ofTitles(titles), titles.length));
           }
         };
@@ -398,7 +483,8 @@ class KeepersTest {
     world.runFor(Duration.ofSeconds(10));
     SimNode node = world.boot(new Address("router-" + routers++, 1));
     Edition edition = Edition.searched(maps.current().indexes().getFirst());
-    var client = new StatisticsClient(edition, node, node.calls(), maps, new Keepers(maps), node);
+    var client =
+        new StatisticsClient(edition, node, node.calls(), maps, new Keepers(maps), List::of, node);
     world.runFor(Duration.ofSeconds(5));
     return client;
   }

@@ -41,7 +41,8 @@ class MirrorTest {
     }
     for (int i = 0; i < 60; i++) {
       SimNode node = world.boot(new Address("router-" + i, 1));
-      routers.add(new StatisticsClient(INDEX, node, node.calls(), maps, new Keepers(maps), node));
+      routers.add(
+          new StatisticsClient(INDEX, node, node.calls(), maps, new Keepers(maps), List::of, node));
     }
     world.runFor(Duration.ofSeconds(2));
   }

@@ -161,7 +161,9 @@ class RareCountsTravelTest {
   private StatisticsClient newRouter() {
     world.runFor(Duration.ofSeconds(10));
     SimNode node = world.boot(new Address("router-" + routers++, 1));
-    var client = new StatisticsClient(edition(), node, node.calls(), maps, new Keepers(maps), node);
+    var client =
+        new StatisticsClient(
+            edition(), node, node.calls(), maps, new Keepers(maps), List::of, node);
     world.runFor(Duration.ofSeconds(5));
     return client;
   }

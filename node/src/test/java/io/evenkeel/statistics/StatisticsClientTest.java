@@ -12,6 +12,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,7 +45,9 @@ class StatisticsClientTest {
                             : PUBLISHED)));
     root.pause();
     SimNode router = world.boot(new Address("router", 1));
-    client = new StatisticsClient(INDEX, router, router.calls(), maps, new Keepers(maps), router);
+    client =
+        new StatisticsClient(
+            INDEX, router, router.calls(), maps, new Keepers(maps), List::of, router);
   }
 
   @Test

@@ -24,6 +24,7 @@ import io.evenkeel.wire.Hashes;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -103,6 +104,21 @@ record MatchPages(
             Objects.requireNonNull(found.get()));
     var _ = fixed.check();
     return fixed;
+  }
+
+  /** The same without those keys of its body and parameters. */
+  MatchPages without(List<String> keys) {
+    var rest = new TreeMap<>(parameters);
+    keys.forEach(rest::remove);
+    return new MatchPages(
+        searcher,
+        purpose,
+        index,
+        nowMillis,
+        body.deepCopy().remove(keys),
+        rest,
+        aliases,
+        expansions);
   }
 
   /** The aliases if the search asks for them, and otherwise none. */

@@ -3,6 +3,7 @@ package io.evenkeel.rest.search;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.KeptNotes;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
@@ -14,12 +15,17 @@ import java.util.function.Supplier;
  * so only one of the two may be given. The keepers note which came first, and the other is refused.
  * Every method blocks.
  *
+ * @param token the {@link KeptNotes#token} at the start of the point in time
  * @param key names the point in time and the search
  * @param byPosition runs the search with gaps
  * @param filled runs it without
  */
 record PagesByFrom(
-    KeptNotes notes, String key, Supplier<SearchResult> byPosition, Supplier<SearchResult> filled) {
+    KeptNotes notes,
+    OptionalLong token,
+    String key,
+    Supplier<SearchResult> byPosition,
+    Supplier<SearchResult> filled) {
   private static final byte[] FILLED = {1};
   private static final byte[] LATER = {2};
   private static final String LEFT =
@@ -44,8 +50,12 @@ record PagesByFrom(
   }
 
   private void requireOnly(byte[] kind) {
-    if (notes.remember(key, kind).join() == KeptNotes.Outcome.KEY_TAKEN) {
-      throw refusal(LEFT);
+    switch (notes.rememberUnder(token, key, kind).join()) {
+      case KEPT -> {}
+      case KEY_TAKEN -> throw refusal(LEFT);
+      case NO_KEEPER ->
+          throw ApiException.unanswered(
+              "no server that knows which pages of this point in time were read has answered, so [from] might repeat listings. Try again, or go on with [search_after]");
     }
   }
 

@@ -25,9 +25,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
-import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
-import io.evenkeel.statistics.KeptNotes;
 import io.evenkeel.statistics.Statistics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +46,7 @@ public record PointsInTime(Searcher searcher) {
   private static final String PATH = "/_search/point_in_time";
   private static final String KEEP_ALIVE = "keep_alive";
   private static final String STATISTICS = "statistics";
+  private static final String TOKEN = "token";
 
   /** Its searches have no order, so the longest time that any of them asks for holds. */
   private static final long TURN = 1;
@@ -87,6 +86,7 @@ public record PointsInTime(Searcher searcher) {
     int statistics = searcher.service().weights().newest(index.info()).join().version();
     ObjectNode place = Json.object().put("keep", keepMillis).put(STATISTICS, statistics);
     PinnedCursor.noteHistory(searcher.coordination().map(), place);
+    scrolls().ids().notes().token().join().ifPresent(token -> place.put(TOKEN, token));
     PinnedView view =
         views()
             .open(
@@ -142,7 +142,8 @@ public record PointsInTime(Searcher searcher) {
                 searcher.paidBy(request), Purpose.SCROLL, index, id.nowMillis(), body, parameters)
             .expanded();
     SearchRequest search = SearchEndpoints.reserved(request, matches.check());
-    Statistics weights = weights(matches, place.path(STATISTICS).asInt());
+    Statistics weights =
+        new StartWeights(searcher.service().weights(), place.path(STATISTICS).asInt()).of(matches);
     long keepMillis =
         Math.clamp(
             place.path("keep").asLong(), asked.toMillis(), Views.LONGEST_KEEP_ALIVE.toMillis());
@@ -158,7 +159,10 @@ public record PointsInTime(Searcher searcher) {
         byFrom
             ? new PagesByFrom(
                     scrolls().ids().notes(),
-                    KeptNotes.LASTING + "%x %x".formatted(view.id(), matches.meaningIn(index)),
+                    place.has(TOKEN)
+                        ? OptionalLong.of(place.get(TOKEN).asLong())
+                        : OptionalLong.empty(),
+                    "%x %x".formatted(view.id(), matches.meaningIn(index)),
                     () -> page(matches, weights, view, true, request.permit()),
                     filled)
                 .page()
@@ -211,20 +215,6 @@ public record PointsInTime(Searcher searcher) {
         .search(
             () -> matches.page(null, weights, each -> PinnedCursor.in(view, each, byPosition)),
             client);
-  }
-
-  private @Nullable Statistics weights(MatchPages matches, int version) {
-    return matches.weights() == null
-        ? null
-        : searcher
-            .service()
-            .weights()
-            .ofVersion(matches.index().info(), version)
-            .join()
-            .orElseThrow(
-                () ->
-                    CursorWeights.lost(
-                        "the term statistics of this point in time are no longer kept"));
   }
 
   private static ObjectNode placeOf(ScrollId id) {

@@ -14,6 +14,7 @@ import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** What a client has begun to use goes on working, with no operator's help. */
@@ -47,8 +48,17 @@ class LastingServiceTest {
   }
 
   @Test
-  @KnownBug(value = "point-in-time-outlives-its-counts", failsAt = "the next page")
   void aPointInTimeByScoreLastsForItsKeepAliveHoweverOftenTheCountsChange() {
+    pageAfterManyCounts("cook");
+  }
+
+  @Test
+  @KnownBug(value = "point-in-time-outlives-its-counts", failsAt = "the next page")
+  void soItDoesForASearchThatHasHadNoPage() {
+    pageAfterManyCounts("cook chef");
+  }
+
+  private static void pageAfterManyCounts(String laterWords) {
     play(
         3,
         3,
@@ -71,17 +81,40 @@ class LastingServiceTest {
           }
           words.run().restartRouters(_ -> {});
 
-          Answer answer = words.run().send(0, Caller.LOCAL, next).get();
+          Answer answer = words.run().send(0, Caller.LOCAL, next.replace("cook", laterWords)).get();
           assertThat(answer.json().findValuesAsText("_id"))
               .as("the next page: %s", answer)
               .containsExactly("2", "3");
         });
   }
 
-  /** Its definition is stored as release 0.2.0 stored it, with no version of the analysis. */
   @Test
   @KnownBug(value = "old-index-misses-plurals", failsAt = "the hits for the singular")
   void anIndexOfAnEarlierReleaseComesToFindPlurals() {
+    withAnOldIndex(
+        run -> {
+          assertThat(run.get("/old/_mapping")).contains("jobs");
+          assertThat(run.get("/old/_search?q=title:mechanics")).contains("wanted");
+          assertThat(run.get("/old/_search?q=title:mechanic"))
+              .as("the hits for the singular")
+              .contains("wanted");
+        });
+  }
+
+  @Test
+  void healthNamesItUntilItIsRedefined() {
+    withAnOldIndex(
+        run -> {
+          assertThat(run.get("/_cluster/health")).contains("green", "misses some plurals in old.");
+          run.ok(Caller.LOCAL, "POST /old/_redefine {}");
+          run.pass(20);
+
+          assertThat(run.get("/_cluster/health")).doesNotContain("notices");
+        });
+  }
+
+  /** Its definition is stored as release 0.2.0 stored it, with no version of the analysis. */
+  private static void withAnOldIndex(Consumer<BackupScript> events) {
     String stored =
         """
         {"format":1,"settings":{},"mappings":{"properties":{"title":{"type":"text","analyzer":"jobs"}}}}""";
@@ -97,12 +130,7 @@ class LastingServiceTest {
           run.pass(5);
           run.ok(Caller.LOCAL, "PUT /old/_doc/1 {'title': 'Mechanics wanted'}");
           run.pass(60);
-
-          assertThat(run.get("/old/_mapping")).contains("jobs");
-          assertThat(run.get("/old/_search?q=title:mechanics")).contains("wanted");
-          assertThat(run.get("/old/_search?q=title:mechanic"))
-              .as("the hits for the singular")
-              .contains("wanted");
+          events.accept(run);
         });
   }
 }

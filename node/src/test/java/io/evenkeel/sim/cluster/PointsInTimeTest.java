@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -143,7 +142,6 @@ class PointsInTimeTest {
   }
 
   @Test
-  @KnownBug(value = "filled-first-page-repeats-after-restarts", failsAt = "the second page")
   void norOnceEveryKeeperHasBeenReplaced() {
     play(
         () -> {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.query.ScoreMarks;
+import io.evenkeel.statistics.Statistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,7 +58,7 @@ class ScoreCursorsTest {
   }
 
   @Test
-  void eachRedefinitionLeavesTheMarksBeforeItFarBehind() {
+  void noChangeOfMappingBringsTheMarksOfTwoEditionsTogether() {
     play(
         () -> {
           for (String analyzer : List.of("english", "whitespace", "simple", "standard")) {
@@ -67,11 +68,13 @@ class ScoreCursorsTest {
                     .formatted(analyzer));
             run.pass(5);
 
+            int apart = weightsOf(cursorOf(search("east", null).json())) - weightsOf(before);
             assertThat(
-                    Math.floorMod(
-                        weightsOf(cursorOf(search("east", null).json())) - weightsOf(before),
-                        1 << 24))
-                .isBetween(1 << 21, 3 << 20);
+                    apart % Statistics.VERSION_STRIDE != 0
+                        || Math.abs(apart) >= 64 * Statistics.VERSION_STRIDE)
+                .as("marks that are %d apart", apart)
+                .isTrue();
+            assertThat(search("west", before.setNull(2)).status()).isEqualTo(404);
             assertThat(search("east", before.setNull(2)).status()).isEqualTo(404);
           }
         });
