@@ -1,14 +1,16 @@
 # One odd job turns an XML object into markup in all listings
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester.
 
-**How it shows.** One job has text beside the `<min>` and `<max>` of its salary. Every job's salary becomes a string of tags, so a range on `salary.min` finds nothing. In an index that has the object, every row with a salary is refused.
+**How it showed.** One job has text beside the `<min>` and `<max>` of its salary. Every job's salary becomes a string of tags, so a range on `salary.min` finds nothing. In an index that has the object, every row with a salary is refused.
 
-**Suspected cause.** `XmlOutline.add` sets `mixed` for the whole path. `isText` also holds if any one child has the name of an HTML tag.
+**Cause.** One element with text beside a child made its whole path markup.
 
-**To try.** Take a path for markup only if its tags are HTML's or most of its elements are mixed. Otherwise put the stray text in `text`.
+**Fix.** The mapping decides. In a new field, text among tags fits either shape, so it takes that of the other listings. If some can only be text and others only objects, `load` asks for `--type`.
 
-**Test.** `XmlMeaningTest.strayTextInOneJobLeavesTheOthersObjectsAlone` is expected to fail.
+**Test.** `XmlMeaningTest.strayTextInOneJobLeavesTheOthersObjectsAlone` and `aNewFieldOfBothTextAndObjectsNeedsAType`.
+
+**Cost.** A new field with both shapes needs `--type` once. It used to be stored, and not searchable.

@@ -1,14 +1,16 @@
 # Which XML element gets a field's name depends on the order of the listings
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester.
 
-**How it shows.** Items have `job:city` and `company:city`. The feed's next copy starts with a job that lacks the first, and `city` is then the employer's in every listing, with exit code 0.
+**How it showed.** Items have `job:city` and `company:city`. The feed's next copy starts with a job that lacks the first, and `city` is then the employer's in every listing, with exit code 0.
 
-**Suspected cause.** `XmlOutline.nameFields` gives the bare name to the first element that it meets in the file.
+**Cause.** The name without a prefix went to the first element in the file that wanted it.
 
-**To try.** Let a name depend on the element alone, or record each name's owner in the mapping's `_meta`.
+**Fix.** An element of another namespace keeps its prefix. It fills the bare name only if the index has that alone and no other element could, and each name is [recorded](../what-a-feed-means.md) by its namespace.
 
-**Test.** `XmlMeaningTest.anItemsFieldsDoNotDependOnTheItemsBeforeIt` is expected to fail.
+**Test.** `XmlMeaningTest.anItemsFieldsDoNotDependOnTheItemsBeforeIt`, and `FeedRecordIT.anotherNamespaceDoesNotFillTheFeedsOwnField` with the three tests after it.
+
+**Cost.** In a new index, `dc:creator` is `dc_creator`, unless the definition maps `creator`.

@@ -1,14 +1,16 @@
 # An XML export of a database loads its other tables as listings
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester.
 
-**How it shows.** A phpMyAdmin export has the tables `jobs` and `users`. The users become searchable listings, password hashes included, with no note. Under `--id-field id`, another table's rows can replace jobs. `--rows` cannot name one table.
+**How it showed.** A phpMyAdmin export has the tables `jobs` and `users`. The users become searchable listings, password hashes included, with no note. Under `--id-field id`, another table's rows can replace jobs. `--rows` cannot name one table.
 
-**Suspected cause.** `XmlOutline.element` goes by the `name` attribute only for `field` and `column`, so all tables have one path.
+**Cause.** All tables had one path, since only a column went by its `name` attribute.
 
-**To try.** Tell `table` and `table_data` apart by their names, and let `--rows` give one. `Notices` should check XML too, since an error reply with a title loads as a listing.
+**Fix.** A table's name is part of its path. A file that names several needs `--rows` with one, even if the others are empty. The choice is [recorded](../what-a-feed-means.md), and a later export that lacks the table is refused. Rows that are not named like jobs are checked for notices, and a lone element with no such name, as in an error's reply, needs `--rows`.
 
-**Test.** `XmlMeaningTest.anExportsOtherTablesAreNoListings` is expected to fail.
+**Test.** `XmlMeaningTest.anExportsOtherTablesAreNoListings`, `aFileThatMayHaveOtherListingsOrNoneNeedsRows`, `aNoticeAmongRowsIsReported`, and `FeedRecordIT.anExportsTableIsNamedOnceAndNoOtherTakesItsPlace`.
+
+**Cost.** A feed whose first file has one listing, under a name unlike `job` or `row`, needs `--rows` once.

@@ -109,7 +109,9 @@ final class ListingFile {
   /** Hands over every row in order, under a progress bar that names the task. */
   void read(String task, Consumer<FileRow> sink) throws IOException {
     if (Files.exists(path) && !Files.isRegularFile(path)) {
-      throw new CommandException(path + " is not a plain file; it must be read twice.");
+      throw new CommandException(
+          path
+              + " is not a plain file; it must be read twice, so join a folder's files or save a stream as one.");
     }
     String start;
     try (InputStream file = Files.newInputStream(path);
@@ -225,17 +227,17 @@ final class ListingFile {
     ObjectNode known = record.section("json_rows").withObjectProperty(Envelope.outerKeys(start));
     List<String> earlier = known.path("rows").valueStream().map(JsonNode::asText).toList();
     List<String> rows = shape.rows();
-    if (!rows.isEmpty()) {
-      known.put("given", true);
-    } else if (!earlier.isEmpty() && earlier.stream().allMatch(one -> Envelope.names(start, one))) {
+    boolean detected = rows.isEmpty();
+    if (detected
+        && !earlier.isEmpty()
+        && earlier.stream().allMatch(one -> Envelope.names(start, one))) {
       rows = earlier;
-    } else {
+      detected = !known.path("given").asBoolean();
+    } else if (detected) {
       rows = List.of(Envelope.find(start, start.length() < MAX_ROW_CHARS));
-      known.removeAll();
     }
-    boolean detected = !known.has("given");
     if (!detected || !rows.contains(Envelope.NONE)) {
-      rows.forEach(known.putArray("rows")::add);
+      rows.forEach(known.put("given", !detected).putArray("rows")::add);
     }
     if (!rows.contains(Envelope.NONE)) {
       sink.accept(new FileRow.Note("The listings are the objects in " + Quote.all(rows) + "."));

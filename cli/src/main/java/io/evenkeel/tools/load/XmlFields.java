@@ -144,10 +144,13 @@ final class XmlFields {
         member.attributes().forEach(own -> keep(key(member) + key(own, "@")));
       }
       keep("#text");
+      if (mapped.containsKey(above + "text_2")) { // Release 0.3.0 gave it to an element named text.
+        take("#text", "text");
+      }
       members.forEach(
           member -> name(key(member), member, kept.containsKey(key(member)) ? "" : wanted(member)));
       parent.elements().forEach(this::shape);
-      return parent.hasText() ? take("#text", "text") : "";
+      return parent.hasText() ? take("#text", taken.contains("text") ? "own_text" : "text") : "";
     }
 
     private void shape(XmlOutline element) {

@@ -201,8 +201,9 @@ final class XmlListings {
       return inner.repeats() && wider && (hasTitle(inner) || isJob(inner));
     } else if (inner.repeats()) {
       boolean hasId = width(inner) > 2 && fields(inner).anyMatch(Ids::isUsualName);
-      return hasTitle(inner)
-          || isJob(inner)
+      boolean outerLooksRight = isJob(outer) || (isRow(outer) && hasTitle(outer));
+      return isJob(inner)
+          || (hasTitle(inner) && (wider || !outerLooksRight))
           || (!isJob(outer) && (wider || hasId || (isNamed(inner) && !isNamed(outer))));
     }
     return isTitledJob(inner)

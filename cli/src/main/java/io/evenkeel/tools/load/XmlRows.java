@@ -14,9 +14,9 @@ import io.evenkeel.tools.client.ClientJson;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -46,7 +46,8 @@ final class XmlRows {
   /** Of the listing so far. Once it is too large, the rest of it is passed over. */
   private long chars;
 
-  private boolean hasControls;
+  /** Its values that release 0.3.0 read otherwise, with that reading. */
+  private final IdentityHashMap<JsonNode, String> former = new IdentityHashMap<>();
 
   XmlRows(Xml xml, List<XmlOutline> listings, XmlFields names, Consumer<FileRow> sink) {
     this.xml = xml;
@@ -82,7 +83,7 @@ final class XmlRows {
   private FileRow listing(XmlOutline element) throws XMLStreamException {
     long line = xml.line();
     chars = 0;
-    hasControls = false;
+    former.clear();
     ObjectNode fields = attributes(element);
     putText(fields, names.of(element).strayText(), readChildren(element, fields));
     if (!fits(0)) {
@@ -91,34 +92,34 @@ final class XmlRows {
       return new FileRow.Unreadable(line, "it is empty");
     }
     JsonNode id = fields.remove(Ids.OWN);
-    return hasControls
-        ? new FileRow.Listing(line, (ObjectNode) withSigns(fields), id, null, null, "", fields)
-        : new FileRow.Listing(line, fields, id);
+    return former.isEmpty()
+        ? new FileRow.Listing(line, fields, id)
+        : new FileRow.Listing(
+            line,
+            fields,
+            id == null ? null : asFormerly(id),
+            null,
+            null,
+            "",
+            (ObjectNode) asFormerly(fields));
   }
 
-  private static JsonNode withSigns(JsonNode value) {
+  private JsonNode asFormerly(JsonNode value) {
     if (value instanceof ObjectNode object) {
       ObjectNode copy = object.objectNode();
-      object.forEachEntry((name, inner) -> copy.set(name, withSigns(inner)));
+      object.forEachEntry((name, inner) -> copy.set(name, asFormerly(inner)));
       return copy;
     } else if (value instanceof ArrayNode array) {
-      return array.arrayNode().addAll(array.valueStream().map(XmlRows::withSigns).toList());
+      return array.arrayNode().addAll(array.valueStream().map(this::asFormerly).toList());
     }
-    return value.isNull()
-        ? value
-        : TextNode.valueOf(
-            CONTROLS
-                .matcher(value.asText())
-                .replaceAll(one -> new String(new byte[] {(byte) one.group().charAt(0)}, WINDOWS)));
+    return former.containsKey(value) ? TextNode.valueOf(former.get(value)) : value;
   }
 
   private Value value(XmlOutline element) throws XMLStreamException {
     ObjectNode fields = attributes(element);
     XmlFields.Field field = names.of(element);
     if (field.kind() == XmlFields.Kind.TEXT) {
-      var markup = new StringBuilder();
-      String plain = readMarkup(markup);
-      return new Value(text(plain == null ? markup : plain), fields);
+      return new Value(readText(), fields);
     }
     StringBuilder text = readChildren(element, fields);
     if (fields.isEmpty() && field.kind() == XmlFields.Kind.EITHER) {
@@ -188,29 +189,32 @@ final class XmlRows {
     fields.setAll(beside);
   }
 
-  /**
-   * Reads to the element's end. If it has no tags, returns its text as it is. Otherwise it is HTML,
-   * which goes to the markup with each text escaped, and CDATA as it is.
-   */
-  private @Nullable String readMarkup(StringBuilder markup) throws XMLStreamException {
+  /** Reads to the element's end. Text alone comes as it is. Among tags it is HTML, so escaped. */
+  private @Nullable JsonNode readText() throws XMLStreamException {
     var plain = new StringBuilder();
     var sections = new BitSet();
     for (int event = xml.next(); event != END_ELEMENT; event = xml.next()) {
       if (event == START_ELEMENT) {
+        var start = new StringBuilder();
         for (int i = 0; i < plain.length(); i++) {
           String one = plain.substring(i, i + 1);
-          markup.append(sections.get(i) ? one : escape(one));
+          start.append(sections.get(i) ? one : escape(one));
         }
-        readTag(markup);
-        readHtml(markup);
-        return null;
+        var rest = new StringBuilder();
+        readTag(rest);
+        readHtml(rest);
+        JsonNode html = text(start.append(rest));
+        if (!sections.isEmpty()) {
+          former.put(html, (escape(plain.toString()) + rest).strip());
+        }
+        return html;
       } else if (event == CHARACTERS || event == CDATA) {
         int start = plain.length();
         append(plain, xml.at().getText());
         sections.set(start, plain.length(), event == CDATA);
       }
     }
-    return plain.toString();
+    return text(plain);
   }
 
   private void readHtml(StringBuilder markup) throws XMLStreamException {
@@ -233,7 +237,7 @@ final class XmlRows {
     append(content, ">");
     int start = content.length();
     readHtml(content);
-    if (content.length() > start || !Tag.valueOf(name.toLowerCase(Locale.ROOT)).isEmpty()) {
+    if (content.length() > start || !Tag.valueOf(name).isEmpty()) {
       append(content, "</" + name + ">");
     }
   }
@@ -262,6 +266,7 @@ final class XmlRows {
 
   private @Nullable JsonNode text(CharSequence content) {
     String text = content.toString().strip();
+    boolean hasControls = false;
     for (int i = 0; i < text.length(); i++) {
       char one = text.charAt(i);
       if (one >= 0x80) {
@@ -269,6 +274,15 @@ final class XmlRows {
         xml.requireRightEncoding(text, i);
       }
     }
-    return text.isEmpty() ? null : TextNode.valueOf(text);
+    if (!hasControls) {
+      return text.isEmpty() ? null : TextNode.valueOf(text);
+    }
+    JsonNode signs =
+        TextNode.valueOf(
+            CONTROLS
+                .matcher(text)
+                .replaceAll(one -> new String(new byte[] {(byte) one.group().charAt(0)}, WINDOWS)));
+    former.put(signs, text);
+    return signs;
   }
 }

@@ -139,6 +139,14 @@ class XmlMeaningTest {
   }
 
   @Test
+  void aRowWithATitleMayListItsContacts() throws IOException {
+    String contact = "<contact><title>Dr</title><name>Lee</name></contact>";
+    String item = "<item><id>1</id><title>Cook</title>" + contact + contact + "</item>";
+
+    assertThat(read("<items>" + item + item + "</items>").rows()).hasSize(2);
+  }
+
+  @Test
   void aNoticeAmongRowsIsReported() throws IOException {
     String row = "<row><id>1</id><title>Cook</title><city>Ely</city></row>";
 

@@ -149,6 +149,14 @@ class FeedRecordIT {
     assertThat(source("b")).isEqualTo("{'guid':'b','pay':{'text':'On request'}}");
   }
 
+  @Test
+  void textThatIsNowReadBetterKeepsTheIdsThatRelease030Made() throws Exception {
+    load("<jobs><job><title>Cook</title><d><![CDATA[<b>x</b>]]><br/>y</d></job></jobs>");
+    load("<jobs><job><title>Children&#146;s nurse &#128;4</title></job></jobs>", "--append");
+
+    assertThat(ids()).containsExactlyInAnyOrder("26f4100dd60e9f44", "c697bf19da4d3c42");
+  }
+
   private static String rss(String guid, String fields) {
     return "<rss xmlns:job='urn:job' xmlns:firm='urn:firm'><channel><item><guid>%s</guid>%s</item></channel></rss>"
         .formatted(guid, fields);
