@@ -3,19 +3,23 @@ package io.evenkeel.schema;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.SourceWalker;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.DateFormat;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Infers mappings for the fields of one listing that the mapping lacks, as OpenSearch does. */
-final class DynamicFields implements ListingReader.UnknownFields {
+public final class DynamicFields implements ListingReader.UnknownFields {
   private static final DateFormat ISO = DateFormat.of("strict_date_optional_time");
   private static final String SLASHED = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd";
 
   private static final Set<String> READING_ARRAYS = Set.of("geo_point", "knn_vector", "completion");
+
+  private static final int MOST_SIMULATED = 1000;
 
   private final boolean detectDates;
   private final DynamicTemplates templates;
@@ -27,8 +31,44 @@ final class DynamicFields implements ListingReader.UnknownFields {
   private @Nullable ObjectNode inferred;
 
   DynamicFields(Schema schema) {
-    detectDates = schema.detectsDates();
-    templates = schema.templates();
+    this(schema.detectsDates(), schema.templates());
+  }
+
+  private DynamicFields(boolean detectDates, DynamicTemplates templates) {
+    this.detectDates = detectDates;
+    this.templates = templates;
+  }
+
+  /**
+   * Takes a mapping's {@code dynamic_templates} and {@code date_detection}, and as {@code fields} a
+   * first value by each path. Returns the mapping of each field that a template would take.
+   */
+  public static ObjectNode simulate(Options request, int maxChars) {
+    var fields =
+        new DynamicFields(
+            request.flag("date_detection", true),
+            DynamicTemplates.parse(request.list(DynamicTemplates.KEY), null));
+    Options values = request.object("fields");
+    request.finish();
+    List<String> paths = values.remaining();
+    if (paths.size() > MOST_SIMULATED) {
+      throw ApiException.badRequest("[fields] is limited to " + MOST_SIMULATED + " fields");
+    }
+    ObjectNode mappings = StrictJson.newObject();
+    long chars = 0;
+    for (String path : paths) {
+      JsonNode value = values.require(path);
+      boolean list = value.isArray() && !fields.isOneValue(path, value);
+      ObjectNode given = fields.templated(path, fields.usual(list ? value.path(0) : value));
+      if (given != null) {
+        mappings.set(path, given);
+        chars += given.toString().length();
+      }
+      if (chars > maxChars) {
+        throw ApiException.badRequest("the mappings of [fields] are larger than a mapping may be");
+      }
+    }
+    return mappings;
   }
 
   /** The mappings to add, or null if there are none. */
@@ -59,23 +99,26 @@ final class DynamicFields implements ListingReader.UnknownFields {
       if (templated.contains(path)) {
         return;
       }
-      ObjectNode usual = StrictJson.newObject();
-      describe(value, usual);
-      ObjectNode given = templates.mappingOf(path, MappingMerge.typeOf(usual));
-      if (given != null && usual.has("format") && MappingMerge.typeOf(given).equals("date")) {
-        given.putIfAbsent("format", usual.get("format"));
-      }
+      ObjectNode usual = usual(value);
+      ObjectNode given = templated(path, usual);
       ObjectNode update = StrictJson.newObject();
       update.putObject("properties").set(path, given == null ? usual : given);
       inferred = inferred == null ? StrictJson.newObject() : inferred;
       merge.merge(inferred, update);
       if (given != null) {
-
         templated.add(path);
         return;
       }
       SourceWalker.forEachChild(value, (inner, child) -> infer(path, inner, child));
     }
+  }
+
+  private @Nullable ObjectNode templated(String path, ObjectNode usual) {
+    ObjectNode given = templates.mappingOf(path, MappingMerge.typeOf(usual));
+    if (given != null && usual.has("format") && MappingMerge.typeOf(given).equals("date")) {
+      given.putIfAbsent("format", usual.get("format"));
+    }
+    return given;
   }
 
   /** Whether a template for objects gives the field a type that reads this array whole. */
@@ -84,7 +127,8 @@ final class DynamicFields implements ListingReader.UnknownFields {
     return given != null && READING_ARRAYS.contains(MappingMerge.typeOf(given));
   }
 
-  private void describe(JsonNode value, ObjectNode mapping) {
+  private ObjectNode usual(JsonNode value) {
+    ObjectNode mapping = StrictJson.newObject();
     if (value.isContainerNode()) {
       mapping.put("type", "object");
     } else if (value.isBoolean()) {
@@ -98,6 +142,7 @@ final class DynamicFields implements ListingReader.UnknownFields {
     } else {
       describeText(mapping);
     }
+    return mapping;
   }
 
   private static void describeText(ObjectNode mapping) {

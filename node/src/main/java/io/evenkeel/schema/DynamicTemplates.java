@@ -39,14 +39,15 @@ record DynamicTemplates(List<Template> all) {
 
   record Template(Names names, Names paths, String kind, ObjectNode mapping) {}
 
-  static DynamicTemplates parse(List<JsonNode> entries, Analyzers analyzers) {
+  /** Without analyzers, the mappings that they give are not checked. */
+  static DynamicTemplates parse(List<JsonNode> entries, @Nullable Analyzers analyzers) {
     if (entries.size() > MOST) {
       throw ApiException.badRequest("[" + KEY + "] is limited to " + MOST + " templates");
     }
     return new DynamicTemplates(entries.stream().map(entry -> template(entry, analyzers)).toList());
   }
 
-  private static Template template(JsonNode entry, Analyzers analyzers) {
+  private static Template template(JsonNode entry, @Nullable Analyzers analyzers) {
     var named = new Options(entry, KEY, MappingParser.ERROR);
     String name = named.soleRemaining("template");
     Options options = named.object(name);
@@ -60,7 +61,7 @@ record DynamicTemplates(List<Template> all) {
     }
     var template = new Template(Names.of(options, ""), Names.of(options, "path_"), kind, mapping);
     options.finish();
-    if (mapping.has("type") && !mapping.toString().matches(".*\\{(name|dynamic_?[tT]ype)}.*")) {
+    if (analyzers != null && mapping.has("type") && !mapping.toString().matches(".*\\{(name|dynamic_?[tT]ype)}.*")) {
       // Otherwise its mistakes show only at the first listing that it maps.
       var _ =
           new MappingParser(analyzers, StrictJson.newObject())

@@ -1,11 +1,13 @@
 package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** A workbook's cell: text like that of any table, with what the workbook says of its type. */
 final class Cell extends TextNode {
   private static final long serialVersionUID = 1;
+  private static final BigDecimal DAYS_FROM_1900_TO_1904 = BigDecimal.valueOf(1462);
 
   enum Type {
     /** Typed as text, so no digit in it is padding. */
@@ -20,6 +22,7 @@ final class Cell extends TextNode {
 
   private final Type type;
   private final @Nullable Cell former;
+  private boolean from1904;
 
   Cell(String text, Type type) {
     this(text, type, null);
@@ -38,6 +41,20 @@ final class Cell extends TextNode {
 
   boolean isNumeric() {
     return type == Type.NUMBER || type == Type.ROUNDED;
+  }
+
+  /** Returns itself. */
+  Cell countingDaysFrom1904(boolean from1904) {
+    this.from1904 = from1904;
+    return this;
+  }
+
+  /** Its text where a date belongs. A number of days is made one since 1900. */
+  String asDate() {
+    BigDecimal days = from1904 && isNumeric() ? new BigDecimal(textValue()) : null;
+    return days != null && NumericDate.of(days) == NumericDate.SERIAL
+        ? days.add(DAYS_FROM_1900_TO_1904).toPlainString()
+        : textValue();
   }
 
   /** See {@link FileRow.Listing#written}. */

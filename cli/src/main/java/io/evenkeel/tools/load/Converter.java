@@ -140,15 +140,17 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, Rules rules) {
             : respell(path, field, value.textValue().strip());
       }
     }
-    return type.equals("geo_point") && Values.isNowhere(value) ? NullNode.instance : value;
+    // A range with no bounds would match every value.
+    boolean hasParts = type.equals("geo_point") || (rules == Rules.STORED && type.endsWith("_range"));
+    return hasParts && Values.isNowhere(value) ? NullNode.instance : value;
   }
 
   /** In a field of numbers, a cell that shows its number as a code gives the number. */
   private JsonNode respell(String path, Field field, Cell shown) throws Misread {
     boolean dressed = isNumber(field.type()) && field.mark().parse(shown.textValue()) == null;
     Cell cell = dressed && shown.former().isNumeric() ? shown.former() : shown;
-    return respell(
-        path, cell.isNumeric() ? field.with(DecimalMark.POINT) : field, cell.textValue());
+    String text = rules == Rules.STORED && field.type().equals("date") ? cell.asDate() : cell.textValue();
+    return respell(path, cell.isNumeric() ? field.with(DecimalMark.POINT) : field, text);
   }
 
   private JsonNode respell(String path, Field field, String text) throws Misread {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
 import io.evenkeel.runtime.FieldNames;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.Terminal;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -19,11 +20,23 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Each field's type: the index's own, or else the one asked for, or else the survey's. */
+/**
+ * Each field's type: the index's own, or else the one asked for, or else that of a dynamic template,
+ * or else the one that all the file's values fit.
+ */
 final class FieldPlan {
   /** What the user said about the file's values. */
   record Choices(
       Map<String, String> types, @Nullable DateOrder dateOrder, @Nullable DecimalMark mark) {}
+
+  /** Asks a router how a mapping's dynamic templates would map fields with such first values. */
+  interface Templates {
+    /** For a load that has no cluster. */
+    Templates UNKNOWN = (_, _) -> MissingNode.getInstance();
+
+    /** Returns the mappings of those that a template takes, by their paths. */
+    JsonNode mappingsOf(JsonNode mappings, ObjectNode examples);
+  }
 
   /** One value may decide how this many others are read. Any fewer could be slips of the pen. */
   static final int DECIDED_BY_ONE = 20;
@@ -39,11 +52,13 @@ final class FieldPlan {
   private final Map<String, String> types = new LinkedHashMap<>();
   private final Map<String, @Nullable MixedFormat> formats = new HashMap<>();
   private final Map<String, String> additions = new LinkedHashMap<>();
+  private final Map<String, ObjectNode> templated = new LinkedHashMap<>();
+  private final boolean detectsDates;
   private final Map<String, DecimalMark> marks = new HashMap<>();
   private final List<String> unmapped = new ArrayList<>();
 
   /** Takes the mappings that the index has, or is going to be created with. */
-  FieldPlan(FileSurvey survey, JsonNode mappings, Choices choices) {
+  FieldPlan(FileSurvey survey, JsonNode mappings, Choices choices, Templates templates) {
     this.survey = survey;
     this.surveyed = survey.fields();
     this.choices = choices;
@@ -53,10 +68,17 @@ final class FieldPlan {
           "Hits are stored as they are, so --decimal-mark and --date-order cannot apply to them.");
     }
     mapped = Mappings.fieldsOf(mappings);
+    detectsDates = mappings.path("date_detection").asBoolean(true);
+    JsonNode ruled = ask(templates, mappings);
     for (String path : surveyed.keySet()) {
       JsonNode mapping = mapped.get(path);
       if (mapping != null) {
         keep(path, mapping);
+      } else if (canAdd(path, mappings) && ruled.get(path) instanceof ObjectNode given) {
+        templated.put(path, given);
+        mapped.put(path, given);
+        Mappings.fieldsOf(given).forEach((inner, its) -> mapped.put(path + "." + inner, its));
+        keep(path, given);
       } else if (canAdd(path, mappings)) {
         add(path);
       } else if (asked(path).isPresent()) {
@@ -71,19 +93,34 @@ final class FieldPlan {
     }
   }
 
+  private JsonNode ask(Templates templates, JsonNode mappings) {
+    ObjectNode examples = ClientJson.object();
+    for (String path : surveyed.keySet()) {
+      if (!mapped.containsKey(path) && asked(path).isEmpty() && canAdd(path, mappings)) {
+        field(path).example(mark(path)).ifPresent(example -> examples.set(path, example));
+      }
+    }
+    return examples.isEmpty() || mappings.path("dynamic_templates").isEmpty()
+        ? MissingNode.getInstance()
+        : templates.mappingsOf(mappings, examples);
+  }
+
   /** The fields that the index lacks, with their types. */
   Map<String, String> additions() {
-    return additions;
+    var all = new LinkedHashMap<>(additions);
+    templated.forEach((path, mapping) -> all.put(path, typeOf(mapping)));
+    return all;
   }
 
   /** The additions as mappings, which must call a nested field so again to add to it. */
   ObjectNode addedMappings() {
-    var stated = new LinkedHashMap<>(additions);
+    var stated = new LinkedHashMap<>(templated);
+    additions.forEach((path, type) -> stated.put(path, Mappings.ofType(type)));
     mapped.forEach(
         (path, mapping) -> {
           if (typeOf(mapping).equals("nested")
-              && additions.keySet().stream().anyMatch(added -> added.startsWith(path + "."))) {
-            stated.put(path, "nested");
+              && stated.keySet().stream().anyMatch(added -> added.startsWith(path + "."))) {
+            stated.putIfAbsent(path, Mappings.ofType("nested"));
           }
         });
     return Mappings.of(stated);
@@ -143,6 +180,9 @@ final class FieldPlan {
       String line = "  %-" + Math.min(width, 60) + "s  %s%n";
       additions.forEach((path, type) -> out.printf(line, Terminal.plain(path, 60), type));
     }
+    if (!templated.isEmpty()) {
+      out.println("The index's dynamic templates map " + Quote.all(templated.keySet()) + ".");
+    }
     if (!unmapped.isEmpty()) {
       out.println(
           "Note: the index takes no new fields, so no search will find "
@@ -167,8 +207,10 @@ final class FieldPlan {
   }
 
   private String typeToRespellAs(String path) {
-    String point = path.replaceFirst("\\.(lat|lon|coordinates)$", "");
-    return types.getOrDefault(path, "geo_point".equals(types.get(point)) ? "double" : "");
+    String whole = path.replaceFirst("\\.(lat|lon|coordinates|[gl]te?)$", "");
+    String ofParts =
+        types.getOrDefault(whole, "").replace("geo_point", "double").replace("_range", "");
+    return types.getOrDefault(path, Converter.isNumber(ofParts) ? ofParts : "");
   }
 
   private void keep(String path, JsonNode mapping) {
@@ -195,7 +237,10 @@ final class FieldPlan {
   }
 
   private void add(String path) {
-    String type = asked(path).orElse(field(path).type(mark(path)));
+    String fitting = field(path).type(mark(path));
+    String type =
+        asked(path)
+            .orElse("date".equals(fitting) && !detectsDates ? FieldSurvey.SHORT_TEXT : fitting);
     Optional<FieldSurvey.Example> misread = field(path).storedNumericDate();
     if ("date".equals(type) && misread.isPresent()) {
       throw new CommandException(

@@ -1,6 +1,7 @@
 package io.evenkeel.tools.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.math.BigDecimal;
 import java.util.EnumSet;
 import java.util.Optional;
@@ -101,6 +102,7 @@ final class FieldSurvey {
 
   private boolean digitsAreCodes;
   private boolean spaces;
+  private boolean listed;
 
   /** A column of nothing but "f" is more likely a letter than PostgreSQL's false. */
   private boolean booleanSpelled;
@@ -159,9 +161,10 @@ final class FieldSurvey {
     boolean mayBeDate =
         text.length() <= DateOrder.LONGEST
             && (stillLikelyDates() || IN_EITHER_ORDER.matcher(text).lookingAt());
+    Example asDate = value instanceof Cell cell ? new Example(row.line(), cell.asDate()) : example;
     boolean isDate =
         mayBeDate
-            && (respelled ? addDate(example) || isSerial(example) : addIsoDate(value, example));
+            && (respelled ? addDate(example) || isSerial(asDate) : addIsoDate(value, example));
     dates.add(isDate, example);
     if (mayBeDate
         && !isDate
@@ -219,6 +222,26 @@ final class FieldSurvey {
       return "keyword";
     }
     return 10 * longValues > values ? "text" : SHORT_TEXT;
+  }
+
+  /** A value of the kind that a router will be sent for this field, unless it has no one kind. */
+  Optional<JsonNode> example(DecimalMark mark) {
+    JsonNodeFactory json = JsonNodeFactory.instance;
+    JsonNode value =
+        switch (type(mark)) {
+          case null -> null;
+          case UNINDEXED -> null;
+          case "long", "double" -> hasFractions(mark) ? json.numberNode(0.5) : json.numberNode(0);
+          case "boolean" -> json.booleanNode(true);
+          case "date" -> json.textNode("2000-01-01");
+          default -> object == null ? json.textNode("text") : json.objectNode();
+        };
+    return Optional.ofNullable(value).map(one -> listed ? json.arrayNode().add(one) : one);
+  }
+
+  /** Its values stand in lists, which a template may read whole, as a vector's. */
+  void markListed() {
+    listed = true;
   }
 
   /** Whether its places are written as geohashes at least as often as otherwise. */

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -207,6 +208,7 @@ final class FileSurvey implements Consumer<FileRow> {
     }
     if (value.isArray()) {
       value.forEach(element -> add(row, path, element));
+      Optional.ofNullable(fields.get(path)).ifPresent(FieldSurvey::markListed);
     } else if (value.isObject()) {
       // A point's parts are surveyed too, in case other values here turn out to be plain objects.
       if (Values.isPoint(value)) {

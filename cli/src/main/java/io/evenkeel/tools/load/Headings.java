@@ -50,17 +50,16 @@ final class Headings {
     return alike.size() == 1 && !usual.isEmpty() ? alike.getFirst() : usual;
   }
 
-  /** Whether it is one of two headings such as at.lat and at.lon, which alone fill a point. */
-  private static boolean isCoordinate(
+  /** Whether it fills a part of a mapped point or range, as at.lat beside at.lon or pay.gte does. */
+  private static boolean isPart(
       String heading, List<String> headings, Map<String, JsonNode> mapped) {
-    String point = heading.substring(0, Math.max(0, heading.lastIndexOf('.')));
-    List<String> pair = List.of(point + ".lat", point + ".lon");
-    JsonNode mapping = mapped.get(point);
-    return mapping != null
-        && mapping.path("type").asText().equals("geo_point")
-        && pair.contains(heading)
-        && headings.containsAll(pair)
-        && !headings.contains(point);
+    String whole = heading.substring(0, Math.max(0, heading.lastIndexOf('.')));
+    JsonNode mapping = mapped.get(whole);
+    String type = mapping == null || headings.contains(whole) ? "" : mapping.path("type").asText();
+    List<String> pair = List.of(whole + ".lat", whole + ".lon");
+    return type.endsWith("_range")
+        ? heading.matches(".*\\.[gl]te?") && !mapped.containsKey(fieldName(heading))
+        : type.equals("geo_point") && pair.contains(heading) && headings.containsAll(pair);
   }
 
   /**
@@ -72,7 +71,7 @@ final class Headings {
     var owners = new HashMap<String, Integer>();
     for (String heading : headings) {
       String wanted =
-          isCoordinate(heading, headings, mapped) ? heading : fieldName(heading, mapped);
+          isPart(heading, headings, mapped) ? heading : fieldName(heading, mapped);
       if (!wanted.equals(heading) && headings.contains(wanted)) {
         wanted = fieldName(heading);
       }

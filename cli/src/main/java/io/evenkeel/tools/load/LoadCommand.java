@@ -238,7 +238,7 @@ public final class LoadCommand implements Callable<Integer> {
     ListingFile file = file(givenDefinition(), null);
     FileSurvey survey = survey(file);
     chooseIds(survey, null);
-    FieldPlan plan = plan(survey, definition(survey).path("mappings"));
+    FieldPlan plan = plan(survey, definition(survey).path("mappings"), FieldPlan.Templates.UNKNOWN);
     Loaders loaders = loaders(survey, plan, plan.idTypes(Map.of()));
     show(survey, plan);
     pass("Checking", file, survey, loaders.to(_ -> {}, tally));
@@ -270,7 +270,7 @@ public final class LoadCommand implements Callable<Integer> {
     if (found != null && survey.isRespelled(idPath)) {
       respelledIds = RespelledIds.find(file, ids(), target);
     }
-    FieldPlan plan = plan(survey, defined.path("mappings"));
+    FieldPlan plan = plan(survey, defined.path("mappings"), target::templated);
     Map<String, String> idTypes = plan.idTypes(record.idTypes());
     Loaders loaders = loaders(survey, plan, idTypes);
     show(survey, plan);
@@ -448,8 +448,8 @@ public final class LoadCommand implements Callable<Integer> {
     plan.show(System.out);
   }
 
-  private FieldPlan plan(FileSurvey survey, JsonNode mappings) {
-    return new FieldPlan(survey, mappings, new FieldPlan.Choices(types, dateOrder, decimalMark));
+  private FieldPlan plan(FileSurvey survey, JsonNode mappings, FieldPlan.Templates templates) {
+    return new FieldPlan(survey, mappings, new FieldPlan.Choices(types, dateOrder, decimalMark), templates);
   }
 
   /** A copy of the one that was given, or else of the export's without its aliases. */

@@ -21,21 +21,23 @@ public final class Mappings {
     return fields;
   }
 
-  static ObjectNode of(Map<String, String> types) {
+  /** Takes each field's own mapping by its path, an object's before those of the fields in it. */
+  static ObjectNode of(Map<String, ObjectNode> fields) {
     ObjectNode mappings = ClientJson.object();
     mappings.putObject("properties");
-    types.forEach(
-        (path, type) -> {
+    fields.forEach(
+        (path, own) -> {
           ObjectNode field = mappings;
           for (String name : path.split("\\.", -1)) {
             field = field.withObjectProperty("properties").withObjectProperty(name);
           }
-          describe(field, type);
+          field.setAll(own.deepCopy());
         });
     return mappings;
   }
 
-  private static void describe(ObjectNode field, String type) {
+  static ObjectNode ofType(String type) {
+    ObjectNode field = ClientJson.object();
     if (type.equals(FieldSurvey.SHORT_TEXT)) {
       field.put("type", "text");
       ObjectNode keyword = field.putObject("fields").putObject("keyword");
@@ -45,5 +47,6 @@ public final class Mappings {
     } else {
       field.put("type", type);
     }
+    return field;
   }
 }

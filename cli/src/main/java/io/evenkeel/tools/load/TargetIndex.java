@@ -60,6 +60,22 @@ record TargetIndex(ClusterClient client, String name) {
     return Definitions.of(new Retry().send(client, request)).definition();
   }
 
+  /** See {@link FieldPlan.Templates}. */
+  JsonNode templated(JsonNode mappings, JsonNode examples) {
+    Map<String, ?> question =
+        Map.of(
+            "dynamic_templates", mappings.path("dynamic_templates"),
+            "date_detection", mappings.path("date_detection").asBoolean(true),
+            "fields", examples);
+    Response reply =
+        new Retry().send(client, Request.post("/_evenkeel/dynamic_templates/_simulate", question));
+    if (!reply.ok() && reply.reason().contains("no handler")) {
+      throw new CommandException(
+          "This router cannot say how the index's dynamic_templates map the file's new fields; upgrade the router, or map the fields first.");
+    }
+    return JsonRows.parse(reply.orThrow().body()).path("fields");
+  }
+
   /** Whether a router of an earlier release refused the parameter. */
   private static boolean lacks(Response reply, String parameter) {
     return reply.status() == 400 && reply.reason().contains("[" + parameter + "]");

@@ -37,7 +37,7 @@ record Sample(List<String> rows, Map<String, String> types, String shown) {
     var survey = new FileSurvey();
     rows.forEach(survey);
     survey.requireLoadable();
-    var plan = new FieldPlan(survey, ClientJson.object(), choices);
+    var plan = new FieldPlan(survey, ClientJson.object(), choices, FieldPlan.Templates.UNKNOWN);
     Converter converter = plan.converter();
     var shown = new ByteArrayOutputStream();
     plan.show(new PrintStream(shown, true, UTF_8));

@@ -80,6 +80,9 @@ class WorkbookTest extends WorkbookFixture {
     tabs = "<workbookPr date1904='1'/>" + tabs;
 
     assertThat(read().rows()).containsExactly("2: {'posted':'2024-01-31'}");
+
+    styles("", 0);
+    assertThat(read().rows()).containsExactly("2: {'posted':'2024-01-31'}");
   }
 
   @Test

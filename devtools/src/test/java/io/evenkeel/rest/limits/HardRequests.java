@@ -87,6 +87,15 @@ final class HardRequests {
         "POST /jobs/_analyze",
         () -> "{'text':'" + words(10_000, "a".repeat(20) + "#") + "'}");
     add("create_index", "PUT /other?dry_run=true", () -> "{'mappings':" + MAPPINGS + "}");
+    add(
+        "simulate_dynamic_templates",
+        "POST /_evenkeel/dynamic_templates/_simulate",
+        () ->
+            "{'dynamic_templates':["
+                + list(499, "{'t#':{'match':'*a*#*x','mapping':{}}}")
+                + ",{'all':{'mapping':{'type':'keyword'}}}],'fields':{"
+                + list(1000, "'" + "a".repeat(1000) + "#':'a'")
+                + "}}");
     add("put_mapping", "PUT /spare/_mapping", () -> MAPPINGS);
     add(
         "put_settings",

@@ -20,7 +20,6 @@ class LoadIntoAnIndexIT {
   @TempDir Path folder;
 
   @Test
-  @KnownBug(value = "load-overrides-dynamic-templates", failsAt = "the loaded field's type")
   void aDynamicTemplateMapsAFilesNewFields() throws Exception {
     send(
         "PUT",

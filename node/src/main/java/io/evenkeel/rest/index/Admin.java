@@ -18,6 +18,9 @@ import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Editions;
+import io.evenkeel.schema.DynamicFields;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -50,6 +53,9 @@ public final class Admin {
             .on("PUT POST", "/{index}/_mapping", "/{index}/_mappings")
             .params("write_index_only")
             .params(IndexExpression.PARAMETERS)
+            .body(Limits.JSON_BODY_BYTES),
+        Route.blocking("simulate_dynamic_templates", Role.ADMIN, Admin::simulateTemplates)
+            .on("POST", "/_evenkeel/dynamic_templates/_simulate")
             .body(Limits.JSON_BODY_BYTES),
         change("put_settings", this::putSettings)
             .on("PUT", "/_settings", "/{index}/_settings")
@@ -86,6 +92,13 @@ public final class Admin {
     boolean ready =
         enough.test(decided.test(first) ? first : coordination.awaitHealth(decided, timeout));
     return RestResponse.ok(acknowledged().put("shards_acknowledged", ready).put("index", name));
+  }
+
+  private static RestResponse simulateTemplates(RestRequest request) {
+    request.payForTree();
+    var body = new Options(StrictJson.body(request.body(), "parse_exception"), "body", "parse_exception");
+    return RestResponse.ok(
+        Json.object().set("fields", DynamicFields.simulate(body, Limits.JSON_BODY_BYTES)));
   }
 
   /** Health can be yellow with every copy in sync, as for a server that has been replaced. */

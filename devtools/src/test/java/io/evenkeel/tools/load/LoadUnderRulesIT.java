@@ -1,0 +1,97 @@
+package io.evenkeel.tools.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.testing.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Where a mapping has a say in a new field, {@code load} gives it what a bulk would. */
+class LoadUnderRulesIT {
+  private static final String RULES =
+      """
+      {'mappings': {'dynamic_templates': [
+        {'points': {'match': '*_at', 'match_mapping_type': 'object', 'mapping': {'type': 'geo_point'}}},
+        {'lists': {'match': 'shifts', 'mapping': {'type': 'nested', 'properties': {'day': {'type': 'keyword'}}}}},
+        {'raw': {'match': 'raw', 'mapping': {'type': 'object', 'enabled': false}}},
+        {'codes': {'match': '*_key', 'mapping': {'type': 'keyword'}}},
+        {'english': {'path_match': '*.en', 'mapping': {'type': 'text', 'analyzer': 'english'}}},
+        {'counts': {'match_mapping_type': 'long', 'mapping': {'type': 'integer'}}},
+        {'fractions': {'match_mapping_type': 'double', 'mapping': {'type': '{dynamic_type}', 'index': false}}},
+        {'days': {'match_mapping_type': 'date', 'mapping': {'index': false}}}]}}
+      """;
+
+  private final TestCluster cluster = TestCluster.shared();
+
+  @TempDir Path folder;
+
+  @Test
+  void everyKindOfValueMeetsTheSameTemplateAsInABulk() throws Exception {
+    String listing =
+        "{'based_at': [13.4, 52.5], 'met_at': {'lat': 1.5, 'lon': 2.5}, 'shifts': [{'day': 'Mon', 'hours': 8}],"
+            + " 'raw': {'a': 1}, 'unit_key': 7, 'text': {'en': 'running'}, 'fte': 0.5, 'posted': '2030-01-31'}";
+    send("PUT", "/jobs", RULES);
+    send("PUT", "/written", RULES);
+    send("PUT", "/written/_doc/1", listing);
+
+    load(listing, "--rows=.");
+
+    assertThat(fieldsOf("jobs")).isEqualTo(fieldsOf("written"));
+  }
+
+  @Test
+  void aCellIsSpelledForTheTemplatesTypeUnlessAnotherIsAskedFor() throws Exception {
+    send("PUT", "/_index_template/all", "{'index_patterns': ['jobs'], 'template': " + RULES + "}");
+
+    load(
+        "id,unit_key,other_key,staff,posted\n1,12.50,3,'1,200,000',31/01/2030\n",
+        "--type=other_key=long");
+
+    assertThat(send("GET", "/jobs/_source/1", "").toString().replace('"', '\''))
+        .isEqualTo(
+            "{'id':'1','unit_key':'12.50','other_key':3,'staff':1200000,'posted':'2030-01-31'}");
+    assertThat(fieldsOf("jobs").at("/staff/type").asText()).isEqualTo("integer");
+    assertThat(fieldsOf("jobs").at("/other_key/type").asText()).isEqualTo("long");
+  }
+
+  @Test
+  void datesAreNotDetectedIfTheMappingSaysSo() throws Exception {
+    send("PUT", "/jobs", "{'mappings': {'date_detection': false}}");
+
+    load("id,posted\n1,2030-01-31\n");
+
+    assertThat(fieldsOf("jobs").at("/posted/type").asText()).isEqualTo("text");
+  }
+
+  @Test
+  void columnsFillARangeAndOneWithoutBoundsMatchesNothing() throws Exception {
+    send("PUT", "/jobs", "{'mappings': {'properties': {'pay': {'type': 'long_range'}}}}");
+
+    load("id,pay.gte,pay.lte\n1,'30,000','1,040,000'\n2,NaN,NaN\n3,1,2\n");
+
+    assertThat(
+            send("POST", "/jobs/_search", "{'query': {'term': {'pay': 35000}}}")
+                .findValuesAsText("_id"))
+        .containsExactly("1");
+  }
+
+  private void load(String text, String... options) throws Exception {
+    var arguments = new ArrayList<Object>(List.of(options));
+    arguments.add(Files.writeString(folder.resolve("feed"), text.replace('\'', '"')));
+    arguments.addAll(List.of("--url=" + cluster.url(), "--index=jobs"));
+    assertThat(InProcess.run(new LoadCommand(), arguments.toArray())).isZero();
+  }
+
+  private JsonNode fieldsOf(String index) {
+    return send("GET", "/" + index + "/_mapping", "").at("/" + index + "/mappings/properties");
+  }
+
+  private JsonNode send(String method, String path, String body) {
+    return cluster.send(method, path, body.replace('\'', '"')).orThrow().json();
+  }
+}
