@@ -61,7 +61,9 @@ record DynamicTemplates(List<Template> all) {
     }
     var template = new Template(Names.of(options, ""), Names.of(options, "path_"), kind, mapping);
     options.finish();
-    if (analyzers != null && mapping.has("type") && !mapping.toString().matches(".*\\{(name|dynamic_?[tT]ype)}.*")) {
+    if (analyzers != null
+        && mapping.has("type")
+        && !mapping.toString().matches(".*\\{(name|dynamic_?[tT]ype)}.*")) {
       // Otherwise its mistakes show only at the first listing that it maps.
       var _ =
           new MappingParser(analyzers, StrictJson.newObject())

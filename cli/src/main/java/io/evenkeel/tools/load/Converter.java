@@ -141,7 +141,8 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, Rules rules) {
       }
     }
     // A range with no bounds would match every value.
-    boolean hasParts = type.equals("geo_point") || (rules == Rules.STORED && type.endsWith("_range"));
+    boolean hasParts =
+        type.equals("geo_point") || (rules == Rules.STORED && type.endsWith("_range"));
     return hasParts && Values.isNowhere(value) ? NullNode.instance : value;
   }
 
@@ -149,7 +150,8 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder, Rules rules) {
   private JsonNode respell(String path, Field field, Cell shown) throws Misread {
     boolean dressed = isNumber(field.type()) && field.mark().parse(shown.textValue()) == null;
     Cell cell = dressed && shown.former().isNumeric() ? shown.former() : shown;
-    String text = rules == Rules.STORED && field.type().equals("date") ? cell.asDate() : cell.textValue();
+    String text =
+        rules == Rules.STORED && field.type().equals("date") ? cell.asDate() : cell.textValue();
     return respell(path, cell.isNumeric() ? field.with(DecimalMark.POINT) : field, text);
   }
 

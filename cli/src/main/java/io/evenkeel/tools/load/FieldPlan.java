@@ -21,8 +21,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each field's type: the index's own, or else the one asked for, or else that of a dynamic template,
- * or else the one that all the file's values fit.
+ * Each field's type: the index's own, or else the one asked for, or else that of a dynamic
+ * template, or else the one that all the file's values fit.
  */
 final class FieldPlan {
   /** What the user said about the file's values. */

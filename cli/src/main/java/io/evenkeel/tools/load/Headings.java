@@ -50,7 +50,9 @@ final class Headings {
     return alike.size() == 1 && !usual.isEmpty() ? alike.getFirst() : usual;
   }
 
-  /** Whether it fills a part of a mapped point or range, as at.lat beside at.lon or pay.gte does. */
+  /**
+   * Whether it fills a part of a mapped point or range, as at.lat beside at.lon or pay.gte does.
+   */
   private static boolean isPart(
       String heading, List<String> headings, Map<String, JsonNode> mapped) {
     String whole = heading.substring(0, Math.max(0, heading.lastIndexOf('.')));
@@ -70,8 +72,7 @@ final class Headings {
     var names = new ArrayList<String>();
     var owners = new HashMap<String, Integer>();
     for (String heading : headings) {
-      String wanted =
-          isPart(heading, headings, mapped) ? heading : fieldName(heading, mapped);
+      String wanted = isPart(heading, headings, mapped) ? heading : fieldName(heading, mapped);
       if (!wanted.equals(heading) && headings.contains(wanted)) {
         wanted = fieldName(heading);
       }

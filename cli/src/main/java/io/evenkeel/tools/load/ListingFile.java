@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
-import io.evenkeel.tools.client.ClientJson;
+import io.evenkeel.wire.Hashes;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -255,14 +255,17 @@ final class ListingFile {
   private void readTable(BufferedReader text, String first, long skipped, Consumer<FileRow> sink)
       throws IOException {
     boolean declared = first.matches("sep=."); // How a file tells Excel its separator.
-    if (declared) {
-      text.readLine();
-    }
+    String top =
+        declared && text.readLine() != null ? peek(text).lines().findFirst().orElse("") : first;
     char found = declared ? first.charAt(4) : CsvRows.separatorOf(first);
     char separator = Objects.requireNonNullElse(shape.separator(), found);
     if (dialect == null) {
       DialectSurvey signs = signs(separator, declared);
-      ObjectNode answers = ClientJson.object();
+      String headings = shape.columns().isEmpty() ? top : String.join(",", shape.columns());
+      ObjectNode answers =
+          record
+              .section("dialects")
+              .withObjectProperty(Long.toHexString(Hashes.of(separator + headings)));
       Optional.ofNullable(shape.quotes()).ifPresent(given -> answers.put("quotes", given));
       Optional.ofNullable(shape.escapes()).ifPresent(given -> answers.put("escapes", given));
       dialect = signs.settle(answers);

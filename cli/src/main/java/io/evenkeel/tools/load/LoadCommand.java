@@ -268,7 +268,7 @@ public final class LoadCommand implements Callable<Integer> {
     }
     chooseIds(survey, existing);
     if (found != null && survey.isRespelled(idPath)) {
-      respelledIds = RespelledIds.find(file, ids(), target);
+      respelledIds = RespelledIds.find(file, ids(), target, append);
     }
     FieldPlan plan = plan(survey, defined.path("mappings"), target::templated);
     Map<String, String> idTypes = plan.idTypes(record.idTypes());
@@ -449,7 +449,8 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private FieldPlan plan(FileSurvey survey, JsonNode mappings, FieldPlan.Templates templates) {
-    return new FieldPlan(survey, mappings, new FieldPlan.Choices(types, dateOrder, decimalMark), templates);
+    return new FieldPlan(
+        survey, mappings, new FieldPlan.Choices(types, dateOrder, decimalMark), templates);
   }
 
   /** A copy of the one that was given, or else of the export's without its aliases. */

@@ -1,41 +1,137 @@
 package io.evenkeel.tools.load;
 
+import static java.util.Objects.requireNonNull;
+
+import com.carrotsearch.hppc.LongHashSet;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.wire.Hashes;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The ids that an earlier release read otherwise, as 0.2.0 left a dump's escapes in. A listing that
- * the index has under such a spelling stays there, so that a feed is not doubled by an upgrade.
+ * The ids that an earlier release read otherwise: 0.2.0 left a dump's escapes in, and 0.3.0 read a
+ * workbook's 2026-0017 as 17. A listing that the index has under such a spelling stays there, so
+ * that a feed is not doubled by an upgrade. But 17 may be another feed's, so the rows are compared.
  */
 final class RespelledIds {
-  private RespelledIds() {}
+  private static final int BATCH = 500;
 
-  /** By each id, the former spelling under which alone the index has it. */
-  static Map<String, String> find(ListingFile file, Ids ids, TargetIndex target)
+  private record Row(String id, String former, FileRow.Listing listing) {}
+
+  private final Ids ids;
+  private final TargetIndex target;
+  private final List<Row> batch = new ArrayList<>();
+  private final LongHashSet ofRows = new LongHashSet();
+
+  // Ids by their former spellings. A listing is sure once its source spells the present one.
+  private final Map<String, String> sure = new HashMap<>();
+  private final Map<String, String> likely = new HashMap<>();
+
+  private long alike;
+  private @Nullable Row unlike;
+
+  private RespelledIds(Ids ids, TargetIndex target) {
+    this.ids = ids;
+    this.target = target;
+  }
+
+  /**
+   * By each id, the former spelling under which alone the index has it.
+   *
+   * @param append whether rows may be added beside listings that they could be edits of
+   */
+  static Map<String, String> find(ListingFile file, Ids ids, TargetIndex target, boolean append)
       throws IOException {
-    var formers = new HashMap<String, String>();
-    file.readAhead(
-        "Matching",
-        row -> {
-          if (row instanceof FileRow.Listing listing) {
-            Ids.Id id = ids.stated(listing);
-            Ids.Id former =
-                ids.stated(new FileRow.Listing(listing.line(), listing.written(), listing.id()));
-            if (id != null && former != null && !former.equals(id)) {
-              formers.put(id.text(), former.text());
-            }
-          }
-        });
-    Set<String> present = new HashSet<>(formers.keySet());
+    var found = new RespelledIds(ids, target);
+    file.readAhead("Matching", found::add);
+    return found.finish(append);
+  }
+
+  private void add(FileRow row) {
+    if (row instanceof FileRow.Listing listing && idIn(listing.fields()) instanceof String id) {
+      ofRows.add(Hashes.of(id));
+      String former = listing.former() == null ? null : idIn(listing.former());
+      if (former != null && !former.equals(id)) {
+        batch.add(new Row(id, former, listing));
+      }
+    }
+    if (batch.size() == BATCH) {
+      compare();
+    }
+  }
+
+  private void compare() {
     Map<String, Stored> stored =
-        target.read(Stream.concat(present.stream(), formers.values().stream()).toList(), false);
-    stored.values().removeIf(one -> !one.found());
-    formers.keySet().removeIf(stored::containsKey);
-    formers.values().removeIf(former -> !stored.containsKey(former) || present.contains(former));
+        target.read(
+            batch.stream().flatMap(row -> Stream.of(row.id(), row.former())).toList(), true);
+    for (Row row : batch) {
+      if (!requireNonNull(stored.get(row.id())).found()
+          && requireNonNull(stored.get(row.former())).source() instanceof ObjectNode source) {
+        compare(row, source);
+      }
+    }
+    batch.clear();
+  }
+
+  private void compare(Row row, ObjectNode source) {
+    String stated = idIn(source);
+    if (row.id().equals(stated)) {
+      sure.put(row.former(), row.id());
+    } else if (stated == null || stated.equals(row.former())) {
+      if (resembles(row.listing(), source)) {
+        likely.put(row.former(), row.id());
+        alike++;
+      } else {
+        likely.putIfAbsent(row.former(), row.id());
+        unlike = unlike == null ? row : unlike;
+      }
+    }
+  }
+
+  /** Whether most of its texts are the same. Numbers and dates may have been respelled. */
+  private boolean resembles(FileRow.Listing row, ObjectNode source) {
+    int lead = 0;
+    for (Map.Entry<String, JsonNode> field : row.written().properties()) {
+      String text = field.getValue().asText();
+      if (text.chars().anyMatch(Character::isLetter) && !text.equals(idIn(source))) {
+        JsonNode theirs = source.path(field.getKey());
+        lead +=
+            theirs.equals(field.getValue()) || theirs.equals(row.fields().get(field.getKey()))
+                ? 1
+                : -1;
+      }
+    }
+    return lead >= 0;
+  }
+
+  private Map<String, String> finish(boolean append) {
+    compare();
+    if (unlike != null && 2 * alike < likely.size()) {
+      likely.keySet().removeIf(former -> ofRows.contains(Hashes.of(former)));
+      if (!append && !likely.isEmpty()) {
+        throw new CommandException(
+            "An earlier release read the id %s on line %d as %s, under which the index has a different listing; pass --append to keep both, or load the file into a new index."
+                .formatted(
+                    Quote.of(unlike.id()), unlike.listing().line(), Quote.of(unlike.former())));
+      }
+      likely.clear();
+    }
+    likely.putAll(sure);
+    var formers = new HashMap<String, String>();
+    likely.forEach((former, id) -> formers.put(id, former));
+    formers.values().removeIf(former -> ofRows.contains(Hashes.of(former)));
     return formers;
+  }
+
+  private @Nullable String idIn(ObjectNode fields) {
+    Ids.Id id = ids.stated(new FileRow.Listing(0, fields, null));
+    return id == null ? null : id.text();
   }
 }

@@ -247,7 +247,8 @@ final class Sheet {
       case "s" -> new Cell(lookups.strings().get(Integer.parseInt(stored)).strip(), Cell.Type.TEXT);
       case "b" -> new Cell(String.valueOf(Workbook.isTrue(stored)), Cell.Type.OTHER);
       case "e" -> new Cell("", Cell.Type.OTHER, new Cell(stored, Cell.Type.TEXT));
-      case "", "n" -> format(style).spell(stored, lookups.from1904()).countingDaysFrom1904(lookups.from1904());
+      case "", "n" ->
+          format(style).spell(stored, lookups.from1904()).countingDaysFrom1904(lookups.from1904());
       default -> new Cell(stored, Cell.Type.TEXT);
     };
   }

@@ -438,7 +438,11 @@ class InferenceTest {
     survey.accept(row);
     String mappings =
         "{\"properties\":{\"closes\":{\"type\":\"date\",\"format\":\"%s\"}}}".formatted(format);
-    new FieldPlan(survey, JsonRows.object(mappings.getBytes(UTF_8)), Sample.NO_CHOICES, FieldPlan.Templates.UNKNOWN)
+    new FieldPlan(
+            survey,
+            JsonRows.object(mappings.getBytes(UTF_8)),
+            Sample.NO_CHOICES,
+            FieldPlan.Templates.UNKNOWN)
         .converter()
         .convert(row.fields());
     return row.fields().get("closes").toString();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package io.evenkeel.tools.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.testing.TestCluster;
@@ -11,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Where a mapping has a say in a new field, {@code load} gives it what a bulk would. */
+/** What an index says of new fields, and of the tables that it was loaded from, is obeyed. */
 class LoadUnderRulesIT {
   private static final String RULES =
       """
@@ -78,6 +79,31 @@ class LoadUnderRulesIT {
             send("POST", "/jobs/_search", "{'query': {'term': {'pay': 35000}}}")
                 .findValuesAsText("_id"))
         .containsExactly("1");
+  }
+
+  @Test
+  void aFeedKeepsTheDialectThatItsFirstFileShowed() throws Exception {
+    String headings = "id\ttitle\tnote\n";
+    load(headings + "1\t'Star' cook\t\\N\n2\tVet\tUp\\tearly\n");
+
+    load(headings + "3\t'Baker'\tUp\\nearly\n");
+
+    JsonNode baker = send("GET", "/jobs/_source/3", "");
+    assertThat(baker.path("title").asText()).isEqualTo("\"Baker\"");
+    assertThat(baker.path("note").asText()).isEqualTo("Up\nearly");
+  }
+
+  @Test
+  void anIdsFormerSpellingTakesNoOtherListingsPlace() throws Exception {
+    String id = "/jobs/_doc/HR%5C%5C1";
+    send("PUT", id, "{'title': 'Surgeon'}");
+    String dump = "id\ttitle\tpay\nHR\\\\1\tCook\t\\N\n";
+
+    assertThatThrownBy(() -> load(dump, "--id-field=id")).hasMessageContaining("--append");
+    load(dump, "--id-field=id", "--append");
+
+    assertThat(send("GET", id, "").at("/_source/title").asText()).isEqualTo("Surgeon");
+    assertThat(send("GET", "/jobs/_count", "").path("count").asInt()).isEqualTo(2);
   }
 
   private void load(String text, String... options) throws Exception {

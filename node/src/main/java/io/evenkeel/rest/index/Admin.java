@@ -17,8 +17,8 @@ import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.schema.Editions;
 import io.evenkeel.schema.DynamicFields;
+import io.evenkeel.schema.Editions;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import java.time.Duration;
@@ -96,7 +96,8 @@ public final class Admin {
 
   private static RestResponse simulateTemplates(RestRequest request) {
     request.payForTree();
-    var body = new Options(StrictJson.body(request.body(), "parse_exception"), "body", "parse_exception");
+    var body =
+        new Options(StrictJson.body(request.body(), "parse_exception"), "body", "parse_exception");
     return RestResponse.ok(
         Json.object().set("fields", DynamicFields.simulate(body, Limits.JSON_BODY_BYTES)));
   }
