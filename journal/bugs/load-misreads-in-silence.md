@@ -7,7 +7,7 @@ Found by trying ed300521 on files of the kinds that job feeds have. The tests ar
 
 | What showed | Cause | Fix |
 |---|---|---|
-| Five rows of a TSV became two | CSV's quoting was applied to every table | `Quoting` stops at a cell whose lines could be rows, and `--no-quotes` reads them |
+| Five rows of a TSV became two | CSV's quoting was applied to every table | `DialectSurvey` stops at a cell whose lines could be rows, and `--no-quotes` reads them |
 | Featured jobs were dropped | Only the longest list was looked at | `OtherLists` sees all that is passed over, in every reply, and `--rows` repeats |
 | A page of jobs became one listing | It asked only if it knew every other key | It asks by the list's name, size or titles, whatever the other keys are |
 | So did pages after an error or an empty one | Only the first object was judged | Later ones in the first 3 million characters can raise the doubt |

@@ -9,7 +9,7 @@ Kind: lost data
 
 **Cause.** MySQL escapes a line feed and leaves a carriage return bare. The CSV parser ends a row at either.
 
-**Fix.** In a table with escapes, `RareEscapes` gives a bare carriage return its escape, unless a row's end follows or the file has no line feeds.
+**Fix.** In a table with escapes, `Dialect` gives a bare carriage return its escape, unless a row's end follows or the file has no line feeds.
 
 **Test.** `BackslashesTest.aBareCarriageReturnEndsNoRowOfADump` and `unlessItHasNoLineFeeds`.
 

@@ -1,14 +1,16 @@
 # A workbook's time past midnight is loaded as a date in 1900
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester.
 
-**How it shows.** A shift's end is its start plus its hours, in the format `hh:mm`. For a night shift the number is 1 or more. The cell shows `06:00`, and `1900-01-01T06:00:00` is stored, with no note.
+**How it showed.** A shift's end is its start plus its hours, in the format `hh:mm`. For a night shift the number is 1 or more. The cell shows `06:00`, and `1900-01-01T06:00:00` is stored, with no note.
 
-**Suspected cause.** `CellFormat.spell` takes a `TIME` for a time only below 1.
+**Cause.** `CellFormat` took a format with no day for a time only if the number was below 1.
 
-**To try.** Under a format with no day, take the number for a date only if `NumericDate` finds it a likely one.
+**Fix.** Under such a format a number is a date only from about 1980 to 2100. Any other is the time that the cell shows.
 
-**Test.** `WorkbookCellsTest.aTimePastMidnightIsATimeOfDay` is expected to fail.
+**Test.** `WorkbookCellsTest.aTimePastMidnightIsATimeOfDay`.
+
+**Cost.** A field that 0.3.0 mapped as a date, because every shift ended past midnight, now refuses those rows. It needs a new index.

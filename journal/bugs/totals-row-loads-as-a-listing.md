@@ -1,14 +1,16 @@
 # A workbook's row of totals, or a banner, is stored as a listing
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester.
 
-**How it shows.** A table's totals row has no label, or one such as `Ergebnis`. It is stored with the sum of all salaries, and leads a sort by pay. Banners and lines of text under a table become listings too. One of six public workbooks of jobs had such a line.
+**How it showed.** A table's totals row has no label, or one such as `Ergebnis`. It is stored with the sum of all salaries, and leads a sort by pay. Banners and lines of text under a table become listings too. One of six public workbooks of jobs had such a line.
 
-**Suspected cause.** `TableRows.isTotals` knows a few words. `Sheet` reads neither a table's `totalsRowCount` nor merges across columns.
+**Cause.** `TableRows` knew totals by a few labels. Neither a table's part nor the formulas were read.
 
-**To try.** Report declared totals, a row that sums its own columns, and a row of one cell among full ones.
+**Fix.** A row is reported if its table declares it as totals, or a formula in it sums up the cells above. In any table, so is a lone text among three columns or more, and a row of dashes.
 
-**Test.** `WorkbookCellsTest.aTablesRowOfTotalsIsNoListingInAnyLanguage` is expected to fail.
+**Test.** `WorkbookCellsTest.aTablesRowOfTotalsIsNoListingInAnyLanguage`, `aSumOfItsOwnColumnMakesARowOfTotals` and `aBannerIsNoListing`; `DatabaseDumpsTest.aRuleUnderTheHeadingsIsNoListing`.
+
+**Cost.** A listing that has one text and nothing else needs `--no-notices`. Totals that are plain values under an unknown label, as in CSV, still load.

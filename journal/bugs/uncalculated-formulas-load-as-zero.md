@@ -1,14 +1,16 @@
 # Formulas that were never calculated are loaded as 0
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester.
 
-**How it shows.** XlsxWriter, which pandas uses, stores 0 for every formula and sets `fullCalcOnLoad`. Each such salary or link is loaded as 0, with no note.
+**How it showed.** XlsxWriter, which pandas uses, stores 0 for every formula and sets `fullCalcOnLoad`. Each such salary or link is loaded as 0, with no note.
 
-**Suspected cause.** `Sheet.readCell` refuses only a formula whose value is empty, and `Workbook.readTabs` does not read `calcPr`.
+**Cause.** `Sheet` refused only a formula with an empty value, and `calcPr` was not read.
 
-**To try.** Under `fullCalcOnLoad`, take a formula's 0 for no result. Also refuse a formula of type `str` that has no value, which is now an empty cell.
+**Fix.** If the workbook asks to be calculated when it is opened, or was not when it was saved, a column whose formulas all give 0 refuses the file. So does a formula of text with no value at all.
 
-**Test.** `WorkbookCellsTest.aFormulaThatWasNeverCalculatedIsNotZero` is expected to fail.
+**Test.** `WorkbookCellsTest.aFormulaThatWasNeverCalculatedIsNotZero`, `aZeroAmongOtherResultsIsOne` and `aFormulaOfTextNeedsAResultThoughThatMayBeEmpty`.
+
+**Cost.** Such a workbook must be saved again even if its zeros are right. A writer that gives results for only some formulas of a column is believed for all.

@@ -1,14 +1,16 @@
 # A workbook's error cell is known only by its spelling
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester.
 
-**How it shows.** One `#NULL!` among salaries makes the field `text`, so a range on it compares letters. Two rows with that error for their id are stored under it, and the second replaces the first. `#N/A` is handled.
+**How it showed.** One `#NULL!` among salaries makes the field `text`, so a range on it compares letters. Two rows with that error for their id are stored under it, and the second replaces the first. `#N/A` is handled.
 
-**Suspected cause.** `Sheet.readCell` has no case for the type `e`, and `Values.PLACEHOLDERS` knows six spellings.
+**Cause.** `Sheet` passed a cell of type `e` on as text, and `Values` knew six spellings.
 
-**To try.** Give no value for that type, and report the row if the cell is its id.
+**Fix.** A cell of that type has no value, whatever its text.
 
-**Test.** `WorkbookCellsTest.anyErrorAmongNumbersIsNoValue` is expected to fail.
+**Test.** `WorkbookCellsTest.anyErrorAmongNumbersIsNoValue`.
+
+**Cost.** An error among numbers is left out of the source, where it was `null`.

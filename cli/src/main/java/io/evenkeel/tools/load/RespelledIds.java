@@ -55,10 +55,13 @@ final class RespelledIds {
   }
 
   private void add(FileRow row) {
-    if (row instanceof FileRow.Listing listing && idIn(listing.fields()) instanceof String id) {
-      ofRows.add(Hashes.of(id));
+    if (row instanceof FileRow.Listing listing) {
+      String id = idIn(listing.fields());
       String former = listing.former() == null ? null : idIn(listing.former());
-      if (former != null && !former.equals(id)) {
+      if (id != null) {
+        ofRows.add(Hashes.of(id));
+      }
+      if (id != null && former != null && !former.equals(id)) {
         batch.add(new Row(id, former, listing));
       }
     }
