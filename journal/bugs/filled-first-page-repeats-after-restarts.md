@@ -23,4 +23,4 @@ We first named the keepers in the id, and required two of them. That needs no ha
 
 A point in time now opens with a round to the keepers, once in 10 s on each router, and a search's first later page takes one more.
 
-**Limit.** A keeper that was away still has the token. It is believed if it returns just as all that took the note meanwhile are lost. A note is also dropped once 10,000 newer ones have been used.
+**Limit.** A keeper that was away still has the token. It is believed if it returns just as all that took the note meanwhile are lost.

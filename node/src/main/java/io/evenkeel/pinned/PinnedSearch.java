@@ -21,6 +21,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.HeapShare;
 import io.evenkeel.runtime.Lists;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -91,7 +93,7 @@ public final class PinnedSearch {
   }
 
   private void search(
-      List<ShownSegment> segments,
+      List<ShownSegment> all,
       Plan plan,
       PlaceFinder finder,
       VacancySearch vacancies,
@@ -100,10 +102,28 @@ public final class PinnedSearch {
     Node postFilter = requireNonNullElse(plan.postFilter(), Node.ALL);
     PinnedView view = pinned.view();
     var before = new Node.Before(view.start(), true);
-    List<ShownSegment> untouched = Lists.map(segments, shown -> narrowed(shown, before));
-    List<ShownSegment> written = without(segments, part -> untouched.get(part).slots());
-    List<ShownSegment> edited =
-        Lists.map(written, shown -> narrowed(narrowed(shown, plan.query()), postFilter));
+    List<ShownSegment> untouched = Lists.map(all, shown -> narrowed(shown, before));
+    UnaryOperator<List<ShownSegment>> writtenIn =
+        parts -> without(parts, part -> untouched.get(part).slots());
+    UnaryOperator<List<ShownSegment>> matching =
+        parts -> Lists.map(parts, shown -> narrowed(narrowed(shown, plan.query()), postFilter));
+    List<ShownSegment> segments = all;
+    List<ShownSegment> written = writtenIn.apply(all);
+    List<ShownSegment> edited;
+    try {
+      edited = matching.apply(written);
+    } catch (ApiException e) {
+      if (e.status() != 400) {
+        throw e;
+      }
+      // A script may have failed on a listing that is none of the view's.
+      List<ShownSegment> foreign =
+          notInView(written, hasGlobalFacet(plan) ? Node.ALL : finder.plan().query(), finder);
+      segments = without(all, part -> foreign.get(part).slots());
+      written = writtenIn.apply(segments);
+      edited = matching.apply(written);
+    }
+    List<ShownSegment> ranked = edited;
     if (!pinned.byPosition() && filled(plan.aggs().isEmpty() ? edited : written).isEmpty()) {
       Kernel.search(segments, plan, out);
       return;
@@ -115,7 +135,7 @@ public final class PinnedSearch {
         keyOf(finder, pinned.search()),
         plan,
         places -> {
-          var hits = new EditedHits(edited, plan, places);
+          var hits = new EditedHits(ranked, plan, places);
           hits.rank(finder);
           List<Hit> vacant =
               pinned.byPosition() ? vacancies.find(places.vacancies, untouched) : List.of();
@@ -139,7 +159,7 @@ public final class PinnedSearch {
       AnswerWriter out) {
     List<ShownSegment> matches = Lists.map(written, shown -> narrowed(shown, plan.query()));
     List<ShownSegment> newMatches = notInView(matches, finder.plan().query(), finder);
-    if (plan.aggs().stream().noneMatch(AggPlan.Global.class::isInstance)) {
+    if (!hasGlobalFacet(plan)) {
       Kernel.search(filled(without(segments, part -> newMatches.get(part).slots())), plan, out);
       return;
     }
@@ -155,6 +175,10 @@ public final class PinnedSearch {
         filled(without(segments, part -> created.get(part).slots())),
         plan.within(Nodes.not(Nodes.ids(editedIn))),
         out);
+  }
+
+  private static boolean hasGlobalFacet(Plan plan) {
+    return plan.aggs().stream().anyMatch(AggPlan.Global.class::isInstance);
   }
 
   /** Those of the written listings that did not match a query in the view. */

@@ -75,7 +75,8 @@ public final class Definitions {
   /** As {@link #withMappings}, for fields that a listing brought. */
   public String withDynamicFields(JsonNode mappings, int mappingVersion) {
     return checked(
-        WritableVersions.extended(schema, mergedDynamic(mappings, mappingVersion), mappingVersion));
+        WritableVersions.withDynamicFields(
+            schema, mergedDynamic(mappings, mappingVersion), mappingVersion));
   }
 
   /** The definition with other values for settings that change no listing. A null removes one. */

@@ -7,11 +7,12 @@ import java.util.List;
 /**
  * The run of mapping versions under which a write may have been checked. A change that cannot
  * matter to such a write extends the run, by a note in the definition. Dynamic fields are among
- * those, since the write would have had to add them itself. Any other change ends the run, by
- * leaving the note as it is.
+ * those, since the write would have had to add them itself, unless a null means something to them.
+ * Any other change ends the run, by leaving the note as it is.
  */
 public final class WritableVersions {
   private static final String NOTE = "writable_versions";
+  private static final String NULL_VALUE = "null_value";
 
   private WritableVersions() {}
 
@@ -28,6 +29,13 @@ public final class WritableVersions {
             && reading(earlier).equals(reading(later))
         ? extended(earlier, later.definition(), mappingVersion)
         : changed;
+  }
+
+  /** The definition with its new dynamic fields. A null adds none, but one may be read by them. */
+  static String withDynamicFields(Schema earlier, ObjectNode changed, int mappingVersion) {
+    return changed.findValues(NULL_VALUE).size() > earlier.tree().findValues(NULL_VALUE).size()
+        ? changed.toString()
+        : extended(earlier, changed, mappingVersion);
   }
 
   static String extended(Schema earlier, ObjectNode changed, int mappingVersion) {

@@ -13,6 +13,7 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.wire.Hashes;
+import io.evenkeel.wire.Since;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeptNotes {
   /** A small note whose key begins so outlasts the keepers' restarts, and their replacement. */
-  static final String LASTING = "from ";
+  private static final String LASTING = "from ";
 
   private static final byte[] TOKEN = {};
 
@@ -45,6 +46,13 @@ public final class KeptNotes {
 
   /** Tells a keeper a note, or asks for it if there is none. */
   record Exchange(String key, byte @Nullable [] note) implements NodeRequest<Known> {}
+
+  /**
+   * Asks a keeper for the lasting note of a key, or one that it may have had and dropped, unless
+   * that is this one. It fails unless the keeper has the token.
+   */
+  @Since(NoteHandover.LEVEL)
+  record Recall(long token, String key, byte[] note) implements NodeRequest<Known> {}
 
   /** What became of a note that was to be remembered. */
   public enum Outcome {
@@ -108,6 +116,15 @@ public final class KeptNotes {
     var lasting = new NoteFile(loop, file);
     NoteHandover.start(loop, calls, keepers, lasting);
     calls.serve(
+        Recall.class,
+        loop,
+        recall -> {
+          if (lasting.get(keyOf(recall.token)) == null) {
+            throw ApiException.blocked("this server lacks the notes of that time");
+          }
+          return completedFuture(new Known(lasting.getOrDropped(recall.key, recall.note)));
+        });
+    calls.serve(
         Exchange.class,
         Runnable::run,
         exchange ->
@@ -149,28 +166,33 @@ public final class KeptNotes {
   }
 
   private static String keyOf(long token) {
-    return LASTING + "token " + token;
+    return NoteFile.key(LASTING + "token " + token, 0);
   }
 
   /**
    * Leaves a small note that lasts. Only a keeper that has the {@link #token} is believed when it
    * knows no other note of the key, so there is no keeper once all of those are gone.
+   *
+   * @param note one of a few kinds
+   * @param sinceMillis when what the note is about began. The key counts as taken once a note of
+   *     another kind that was no older has had to make room
    */
-  public CompletableFuture<Outcome> rememberUnder(OptionalLong token, String key, byte[] note) {
+  public CompletableFuture<Outcome> rememberUnder(
+      OptionalLong token, String name, long sinceMillis, byte[] note) {
+    String key = NoteFile.key(LASTING + name, sinceMillis);
     return remember(
-        LASTING + key,
+        key,
         note,
         keeper ->
             token.isEmpty()
-                ? completedFuture(true)
-                : ask(keeper, keyOf(token.getAsLong()))
-                    .thenApply(known -> Optional.ofNullable(known.note).orElseThrow()),
+                ? ask(keeper, key)
+                : calls.call(keeper.address(), new Recall(token.getAsLong(), key, note), TIMEOUT),
         false);
   }
 
   /** Leaves a note in memory. This router has it even if no keeper does. */
   public CompletableFuture<Outcome> remember(String key, byte[] note) {
-    return remember(key, note, _ -> completedFuture(true), true);
+    return remember(key, note, keeper -> ask(keeper, key), true);
   }
 
   private CompletableFuture<Known> ask(ServerInfo keeper, String key) {
@@ -179,22 +201,17 @@ public final class KeptNotes {
 
   /**
    * The keepers are first asked for a new key, since one that has restarted would take any note.
-   *
-   * @param check fails for a keeper whose word on that is not to be taken
    */
   private CompletableFuture<Outcome> remember(
       String key,
       byte[] note,
-      Function<ServerInfo, CompletableFuture<?>> check,
+      Function<ServerInfo, CompletableFuture<Known>> asking,
       boolean evenAlone) {
     byte[] known = own.get(key);
     CompletableFuture<Outcome> asked =
         known != null
             ? completedFuture(Arrays.equals(known, note) ? Outcome.KEPT : Outcome.KEY_TAKEN)
-            : poll(
-                keepers.now(),
-                note,
-                keeper -> check.apply(keeper).thenCompose(_ -> ask(keeper, key)));
+            : poll(keepers.now(), note, asking);
     return asked
         .thenCompose(
             outcome ->

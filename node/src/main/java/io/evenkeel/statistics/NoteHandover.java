@@ -9,7 +9,6 @@ import io.evenkeel.wire.Since;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -23,7 +22,7 @@ final class NoteHandover {
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
 
   @Since(LEVEL)
-  record Inherit(Map<String, byte[]> notes) implements NodeRequest<Boolean> {
+  record Inherit(NoteFile.Contents contents) implements NodeRequest<Boolean> {
     @Override
     public boolean bulky() {
       return true;
@@ -45,7 +44,7 @@ final class NoteHandover {
   }
 
   static void start(Loop loop, Calls calls, Keepers keepers, NoteFile file) {
-    calls.serve(Inherit.class, loop, given -> file.inherit(given.notes).thenApply(_ -> true));
+    calls.serve(Inherit.class, loop, given -> file.inherit(given.contents).thenApply(_ -> true));
     loop.every(PERIOD, new NoteHandover(loop, calls, keepers, file)::tick);
   }
 
@@ -61,11 +60,11 @@ final class NoteHandover {
   }
 
   private void handTo(ServerInfo keeper) {
-    Map<String, byte[]> notes = file.all();
-    if (!notes.isEmpty()) {
+    NoteFile.Contents contents = file.contents();
+    if (!contents.notes().isEmpty()) {
       var _ =
           calls
-              .call(keeper.address(), new Inherit(notes), TIMEOUT)
+              .call(keeper.address(), new Inherit(contents), TIMEOUT)
               .exceptionallyAsync(_ -> handedTo.remove(keeper.replica()), loop);
     }
   }

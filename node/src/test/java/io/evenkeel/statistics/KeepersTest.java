@@ -288,7 +288,8 @@ class KeepersTest {
     raiseTheLevel();
     KeptNotes notes = newRoutersNotes();
     OptionalLong token = awaited(notes.token());
-    assertThat(awaited(notes.rememberUnder(token, "key", NOTE))).isEqualTo(KeptNotes.Outcome.KEPT);
+    assertThat(awaited(notes.rememberUnder(token, "key", 0, NOTE)))
+        .isEqualTo(KeptNotes.Outcome.KEPT);
     for (int keeper = 0; keeper < 3; keeper++) {
       nodes[keeper].crash(false);
       maps.apply(new Command.MarkServer(maps.current().server(keeper).replica(), false));
@@ -298,7 +299,7 @@ class KeepersTest {
 
     KeptNotes other = newRoutersNotes();
     for (int i = 0; i < 2; i++) {
-      assertThat(awaited(other.rememberUnder(token, "key", new byte[] {9})))
+      assertThat(awaited(other.rememberUnder(token, "key", 0, new byte[] {9})))
           .isEqualTo(oneByOne ? KeptNotes.Outcome.KEY_TAKEN : KeptNotes.Outcome.NO_KEEPER);
     }
   }

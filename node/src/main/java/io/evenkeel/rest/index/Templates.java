@@ -211,6 +211,26 @@ public final class Templates {
     var _ = Definition.of(merged("index", layers, true), false);
   }
 
+  /**
+   * The same for a layer that others may join. They may have the fields that it copies to, and the
+   * analyzers of its dynamic templates.
+   */
+  private static void checkPart(JsonNode layer) {
+    JsonNode alone = layer.deepCopy();
+    dropNames(alone.path("mappings"), List.of("copy_to"));
+    dropNames(
+        alone.path("mappings").path(RULES), List.of("analyzer", "search_analyzer", "normalizer"));
+    checkWhole(List.of(alone));
+  }
+
+  /** Removes those options at any depth. An object under such a key is a field of that name. */
+  private static void dropNames(JsonNode mapping, List<String> options) {
+    if (mapping instanceof ObjectNode object) {
+      options.stream().filter(key -> !object.path(key).isObject()).forEach(object::remove);
+    }
+    mapping.forEach(part -> dropNames(part, options));
+  }
+
   private static ObjectNode listed(String noun, Map<String, ObjectNode> found) {
     ObjectNode answer = Json.object();
     ArrayNode all = answer.putArray(noun + "s");
@@ -266,7 +286,7 @@ public final class Templates {
       Options options = options(name, body);
       tidy(options.require("template"), options.object("template"));
       options.finish();
-      checkWhole(List.of(body.get("template")));
+      checkPart(body.get("template"));
       return body;
     }
 
@@ -338,7 +358,7 @@ public final class Templates {
       list(body, options, PATTERNS, 1);
       int order = options.integer("order", 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
       tidy(body, options);
-      checkWhole(List.of(body));
+      checkPart(body);
       PARTS.forEach(body::withObjectProperty);
       return body.put("order", order);
     }

@@ -23,13 +23,14 @@ import java.util.function.Supplier;
 record PagesByFrom(
     KeptNotes notes,
     OptionalLong token,
+    long startMillis,
     String key,
     Supplier<SearchResult> byPosition,
     Supplier<SearchResult> filled) {
   private static final byte[] FILLED = {1};
   private static final byte[] LATER = {2};
   private static final String LEFT =
-      "a listing of this point in time was deleted or stopped matching before its page was read";
+      "a listing of this point in time was deleted or stopped matching before its page was read, or so many searches have been paged since that this cannot be ruled out";
 
   SearchResult page() {
     SearchResult page = byPosition.get();
@@ -50,7 +51,7 @@ record PagesByFrom(
   }
 
   private void requireOnly(byte[] kind) {
-    switch (notes.rememberUnder(token, key, kind).join()) {
+    switch (notes.rememberUnder(token, key, startMillis, kind).join()) {
       case KEPT -> {}
       case KEY_TAKEN -> throw refusal(LEFT);
       case NO_KEEPER ->

@@ -162,6 +162,7 @@ public record PointsInTime(Searcher searcher) {
                     place.has(TOKEN)
                         ? OptionalLong.of(place.get(TOKEN).asLong())
                         : OptionalLong.empty(),
+                    id.nowMillis(),
                     "%x %x".formatted(view.id(), matches.meaningIn(index)),
                     () -> page(matches, weights, view, true, request.permit()),
                     filled)

@@ -39,6 +39,49 @@ class DynamicTemplatesTest {
   }
 
   @Test
+  void aLayerMayNameTheFieldsAndAnalyzersOfAnother() {
+    play(
+        run -> {
+          run.ok(
+              Caller.LOCAL,
+              "PUT /_component_template/part {'template': {'mappings': {'properties': {'title': {'type': 'text', 'copy_to': 'all'}}, 'dynamic_templates': [{'texts': {'match': 'text_*', 'mapping': {'type': 'text', 'analyzer': 'mine'}}}]}}}");
+          String whole = "{'index_patterns': 'new', 'composed_of': ['part']%s}";
+          assertThat(run.send("PUT", "/_index_template/t", whole.formatted("")).status())
+              .isEqualTo(400);
+          run.ok(
+              "PUT",
+              "/_index_template/t",
+              whole.formatted(
+                  ", 'template': {'mappings': {'properties': {'all': {'type': 'text'}}}, 'settings': {'analysis': {'analyzer': {'mine': {'tokenizer': 'standard'}}}}}"));
+
+          run.ok(Caller.LOCAL, "PUT /new/_doc/1?refresh {'title': 'Cook', 'text_a': 'Night'}");
+
+          assertThat(run.get("/new/_search?q=all:cook")).contains("Night");
+          assertThat(run.get("/new/_search?q=text_a:night")).doesNotContain("Night");
+        });
+  }
+
+  @Test
+  void nullsInTheBulkThatMapsAFieldGetItsNullValue() {
+    play(
+        run -> {
+          run.ok(
+              Caller.LOCAL,
+              "PUT /new {'mappings': {'dynamic_templates': [{'tags': {'match': 'tag', 'mapping': {'type': 'keyword', 'null_value': 'none'}}}]}}");
+          String item = "{'index': {}}\n{'tag': %s}\n";
+
+          run.ok(
+              Caller.LOCAL,
+              "POST /new/_bulk?refresh "
+                  + item.formatted("'night'")
+                  + item.formatted("null").repeat(20));
+
+          assertThat(run.ok("GET", "/new/_count?q=tag:none", "").path("count").asInt())
+              .isEqualTo(20);
+        });
+  }
+
+  @Test
   void aFieldThatComesDuringARedefinitionIsMappedByTheNewRules() {
     play(
         run -> {

@@ -60,6 +60,21 @@ class PointsInTimeTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", 'from': 1", ", 'aggs': {'n': {'max': {'field': 'n'}}}"})
+  void aScriptDoesNotFailOnAListingThatTheViewNeverHad(String rest) {
+    play(
+        () -> {
+          String pit = open();
+          String search = "'query': {'script': {'script': 'doc.n.value >= 0'}}, 'size': 99" + rest;
+          List<String> atStart = ids(page(pit, search));
+          ok("PUT /jobs/_doc/new?refresh {'title': 'cook'}");
+          put("7");
+
+          assertThat(ids(page(pit, search))).hasSizeGreaterThan(50).isEqualTo(atStart);
+        });
+  }
+
   /** Spring Data sends a {@code from} of 0 with every page of a cursor. */
   @Test
   void aFirstPageIsFullThoughItHasAFrom() {
