@@ -160,7 +160,7 @@ final class ListingFile {
     }
     XmlFeed known = feed;
     boolean trusted = shape.noNotices() || known.listings().stream().allMatch(XmlListings::isJob);
-    var notices = new Notices(sink);
+    var notices = new Notices(new MixedTables().andThen(sink));
     openXml(
         Progress.reading(task, path),
         before,

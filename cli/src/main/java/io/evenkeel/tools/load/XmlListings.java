@@ -116,9 +116,10 @@ final class XmlListings {
             : outermost(
                 document,
                 one ->
-                    Stream.of("$0", "$1", "$2")
-                        .map(part -> "." + one.path().replaceAll("(\\w+)\\[([^]]*)]", part))
-                        .anyMatch(path -> path.endsWith(end)));
+                    !(one.name().equals("database") && !one.table().isEmpty())
+                        && Stream.of("$0", "$1", "$2")
+                            .map(part -> "." + one.path().replaceAll("(\\w+)\\[([^]]*)]", part))
+                            .anyMatch(path -> path.endsWith(end)));
     found =
         found.stream()
             .filter(one -> one.table().isEmpty() || !one.hasText())
@@ -148,7 +149,7 @@ final class XmlListings {
         .toList();
   }
 
-  /** The elements that could be the listings. Those that look less like them count if alike. */
+  /** The elements that could be the listings. Beside jobs, only likely or alike ones count. */
   private static Stream<XmlOutline> rivals(XmlOutline root) {
     if (root.name().equals("Workbook")) {
       throw new CommandException(
@@ -167,6 +168,7 @@ final class XmlListings {
         .filter(
             one ->
                 likely.isEmpty()
+                    || (!one.elements().isEmpty() && likely.stream().noneMatch(XmlListings::isJob))
                     || likely.stream()
                         .anyMatch(other -> areNested(one, other) || areAlike(one, other)));
   }
@@ -206,9 +208,11 @@ final class XmlListings {
           || (hasTitle(inner) && (wider || !outerLooksRight))
           || (!isJob(outer) && (wider || hasId || (isNamed(inner) && !isNamed(outer))));
     }
-    return isTitledJob(inner)
-        || (isNamed(inner) && !isNamed(outer) && !outer.repeats())
-        || (wider && !isJob(outer) && isLikely(inner));
+    return isJob(outer)
+        ? isTitledJob(inner) && outer.elements().size() == 1
+        : isTitledJob(inner)
+            || (wider && isLikely(inner))
+            || (isNamed(inner) && !isNamed(outer) && (hasTitle(inner) || !outer.repeats()));
   }
 
   private static boolean hasFields(XmlOutline element) {

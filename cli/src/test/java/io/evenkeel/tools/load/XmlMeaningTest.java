@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -121,6 +122,8 @@ class XmlMeaningTest {
         "<response><error><code>403</code><title>Forbidden</title></error></response>",
         "<a><firm><title>A</title><post><id>1</id><title>x</title><pay>1</pay></post></firm>"
             + "<firm><title>B</title><post><id>2</id><title>y</title><pay>1</pay></post></firm></a>",
+        "<set><jobs><name>Cook</name></jobs><jobs><name>Vet</name></jobs>"
+            + "<users><title>Dr</title></users><users><title>Ms</title></users></set>",
         "<mysqldump><database name='b'><table_data name='jobs'/><table_data name='users'>"
             + "<row><field name='login'>ann</field></row></table_data></database></mysqldump>"
       })
@@ -144,6 +147,35 @@ class XmlMeaningTest {
     String item = "<item><id>1</id><title>Cook</title>" + contact + contact + "</item>";
 
     assertThat(read("<items>" + item + item + "</items>").rows()).hasSize(2);
+  }
+
+  @Test
+  void aJobMayHoldItsPosition() throws IOException {
+    String job = "<job><id>1</id><position><title>Cook</title></position></job>";
+
+    assertThat(read("<jobs>" + job + "</jobs>").rows())
+        .containsExactly("1: {'id':'1','position':{'title':'Cook'}}");
+    assertThat(read("<jobs>" + job + job + "</jobs>").rows()).hasSize(2);
+  }
+
+  @Test
+  void twoTablesThatShareAnElementAreRefused() {
+    String job = "<object pk='1'><title>Cook</title><city>Ely</city></object>\n";
+    String user = "<object pk='1'><login>ann</login><password>x</password></object>\n";
+
+    assertThatThrownBy(() -> read("<objects>" + user.repeat(50) + job.repeat(50) + "</objects>"))
+        .hasMessageContaining("lines 1 and 51");
+  }
+
+  @Test
+  @KnownBug(value = "notice-with-every-key-loads", failsAt = "the notice")
+  void aNoticeWithEveryKeyOfTheListingsIsReported() throws IOException {
+    String row = "<row><id>1</id><title>Cook</title></row>";
+    String notice = "<row><id>0</id><title>Terms</title><legal>Name us</legal></row>";
+    List<String> rows = read("<a>" + notice + row.repeat(3) + "</a>").rows();
+    assertThat(rows).hasSize(4);
+
+    assertThat(rows.getFirst()).as("the notice").contains("--no-notices");
   }
 
   @Test

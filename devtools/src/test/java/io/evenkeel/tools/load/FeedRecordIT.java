@@ -52,7 +52,7 @@ class FeedRecordIT {
 
   @Test
   void anExportsTableIsNamedOnceAndNoOtherTakesItsPlace() throws Exception {
-    String export = "<mysqldump><database name='board'>%s</database></mysqldump>";
+    String export = "<mysqldump><database name='jobs'>%s</database></mysqldump>";
     String table =
         "<table_data name='%s'><row><field name='id'>%d</field><field name='%s'>x</field></row></table_data>";
     String users = table.formatted("users", 1, "password");
