@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,20 +42,6 @@ final class Precedence {
       long atMost = latestNanos - other.earliestNanos;
       return atMost + driftNanos + other.driftNanos > VAGUEST_NANOS
           || atMost > TICK_NANOS + (lastTry ? linkNanos + other.linkNanos : 0);
-    }
-
-    /** Two wishes that both requests have, as to remove an alias everywhere and add it, agree. */
-    boolean contradicts(Dated other) {
-      Set<Wish> own = Set.copyOf(wishes);
-      Set<Wish> theirs = Set.copyOf(other.wishes);
-      return wishes.stream()
-          .anyMatch(
-              one ->
-                  other.wishes.stream()
-                      .anyMatch(
-                          two ->
-                              one.contradicts(two)
-                                  && !(theirs.contains(one) && own.contains(two))));
     }
   }
 
@@ -103,12 +88,13 @@ final class Precedence {
   }
 
   private boolean isLate(NoteIntent intent, Dated dated) {
+    var own = new WishTree(dated.wishes);
     return (forgotten != null && forgotten.mayFollow(dated, intent.lastTry()))
         || intents.entrySet().stream()
             .filter(each -> each.getKey() != intent.request())
             .map(Map.Entry::getValue)
-            .anyMatch(
-                other -> other.mayFollow(dated, intent.lastTry()) && other.contradicts(dated));
+            .filter(other -> other.mayFollow(dated, intent.lastTry()))
+            .anyMatch(other -> own.contradicts(new WishTree(other.wishes)));
   }
 
   /** Takes each entry of the log, and the map after it. */

@@ -38,19 +38,6 @@ public record Wish(List<String> path, long value) {
     return value == ABSENT;
   }
 
-  /** Whether the two may want different things of one part. */
-  public boolean contradicts(Wish other) {
-    if (value == other.value) {
-      return false;
-    }
-    for (int i = 0; i < Math.min(path.size(), other.path.size()); i++) {
-      if (!mayMeet(path.get(i), other.path.get(i))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Whether two names or patterns may stand for one name. Only a pattern's two ends count. */
   public static boolean mayMeet(String step, String other) {
     if (step.contains("*") && other.contains("*")) {
