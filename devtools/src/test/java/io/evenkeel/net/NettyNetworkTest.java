@@ -1,11 +1,13 @@
 package io.evenkeel.net;
 
+import static io.evenkeel.net.Clusters.OURS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.evenkeel.certs.Authority;
+import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.config.TlsFiles;
 import io.evenkeel.runtime.Address;
@@ -64,9 +66,9 @@ class NettyNetworkTest {
 
   @Test
   void smallAndLargeMessagesArriveWhole() throws IOException {
-    Calls asker = start("c", ADDRESSES.next());
+    Calls asker = start(OURS, ADDRESSES.next());
     Address other = ADDRESSES.next();
-    start("c", other);
+    start(OURS, other);
     byte[] large = new byte[20 << 20];
     new SplittableRandom(1).nextBytes(large);
 
@@ -78,8 +80,8 @@ class NettyNetworkTest {
   @Test
   void aMessageThatMayWaitLeavesWithTheNextOnItsConnectionOrInItsTime() throws Exception {
     record Note(int number) implements Message {}
-    Calls asker = start("c", ADDRESSES.next());
-    Address other = start("c", ADDRESSES.next()).self();
+    Calls asker = start(OURS, ADDRESSES.next());
+    Address other = start(OURS, ADDRESSES.next()).self();
     var notes = new LinkedBlockingQueue<Integer>();
     networks.getLast().listen(Note.class, Runnable::run, (_, note) -> notes.add(note.number));
     asker.call(other, new Echo(new byte[1], false), PATIENT).join();
@@ -104,10 +106,10 @@ class NettyNetworkTest {
   @Test
   void messagesAndTheirBytesAreCountedByWhatTheyCarry() throws IOException {
     record Question(byte[] bytes) implements NodeRequest<Echo> {}
-    Calls asked = start("c", ADDRESSES.next());
+    Calls asked = start(OURS, ADDRESSES.next());
     asked.serve(Question.class, Runnable::run, _ -> completedFuture(new Echo(new byte[0], false)));
 
-    start("c", ADDRESSES.next()).call(asked.self(), new Question(new byte[5_000]), PATIENT).join();
+    start(OURS, ADDRESSES.next()).call(asked.self(), new Question(new byte[5_000]), PATIENT).join();
 
     for (String direction : List.of("sent", "received")) {
       Labels labels = Labels.of("direction", direction, "type", "net.Question");
@@ -126,9 +128,9 @@ class NettyNetworkTest {
 
   @Test
   void peersThatStopReadingShareOneLimitAndCostTheOthersNothing() throws IOException {
-    Calls asker = start("c", ADDRESSES.next());
+    Calls asker = start(OURS, ADDRESSES.next());
     NettyNetwork network = networks.getFirst();
-    Address healthy = start("c", ADDRESSES.next()).self();
+    Address healthy = start(OURS, ADDRESSES.next()).self();
     var message = new Echo(new byte[1 << 20], true);
     InetAddress here = InetAddress.getLoopbackAddress();
     try (var one = new ServerSocket(0, 1, here);
@@ -150,7 +152,7 @@ class NettyNetworkTest {
   @Test
   void aHandlersErrorReachesTheCaller() throws IOException {
     Address self = ADDRESSES.next();
-    assertThatThrownBy(start("c", self).call(self, new Echo(new byte[0], false), PATIENT)::join)
+    assertThatThrownBy(start(OURS, self).call(self, new Echo(new byte[0], false), PATIENT)::join)
         .cause()
         .isInstanceOf(ApiException.class)
         .hasMessage("nothing to echo");
@@ -158,20 +160,20 @@ class NettyNetworkTest {
 
   @Test
   void aCallToNobodyFailsAndTheNextGetsThroughOnceSomebodyListens() throws IOException {
-    Calls asker = start("c", ADDRESSES.next());
+    Calls asker = start(OURS, ADDRESSES.next());
     Address other = ADDRESSES.next();
     assertThatThrownBy(asker.call(other, new Echo(new byte[1], false), PATIENT)::join)
         .hasMessageContaining("cannot be reached");
 
-    start("c", other);
+    start(OURS, other);
     assertThat(asker.call(other, new Echo(new byte[1], false), PATIENT).join().bytes).hasSize(1);
   }
 
   @Test
   void idleConnectionsCloseWithoutEitherEndReportingAFailure() throws Exception {
     var idle = Duration.ofMillis(300);
-    var asking = NettyNetwork.open("c", config(ADDRESSES.next(), "127.0.0.1"), idle, 1);
-    var asked = NettyNetwork.open("c", config(ADDRESSES.next(), "127.0.0.1"), idle, 1);
+    var asking = NettyNetwork.open(OURS, config(ADDRESSES.next(), "127.0.0.1"), idle, 1);
+    var asked = NettyNetwork.open(OURS, config(ADDRESSES.next(), "127.0.0.1"), idle, 1);
     List<Address> reported = new CopyOnWriteArrayList<>();
     asking.onUnreachable(Runnable::run, reported::add);
     asked.onUnreachable(Runnable::run, reported::add);
@@ -223,10 +225,18 @@ class NettyNetworkTest {
   @Test
   void aNodeOfAnotherClusterIsTurnedAway() throws IOException {
     Address other = ADDRESSES.next();
-    start("theirs", other);
+    start(Clusters.named("theirs", "a", "b", "c"), other);
     assertThatThrownBy(
-            start("ours", ADDRESSES.next()).call(other, new Echo(new byte[1], false), PATIENT)
-                ::join)
+            start(OURS, ADDRESSES.next()).call(other, new Echo(new byte[1], false), PATIENT)::join)
+        .hasMessageContaining("cannot be reached");
+  }
+
+  @Test
+  void soIsOneOfACopyThatHasOtherCoordinators() throws IOException {
+    Address original = ADDRESSES.next();
+    start(OURS, original);
+    Calls copy = start(Clusters.named("ours", "x", "y", "z"), ADDRESSES.next());
+    assertThatThrownBy(copy.call(original, new Echo(new byte[1], false), PATIENT)::join)
         .hasMessageContaining("cannot be reached");
   }
 
@@ -265,8 +275,8 @@ class NettyNetworkTest {
   @Test
   void theKernelProbesBothEndsOfASilentConnection() throws IOException {
     Address other = ADDRESSES.next();
-    start("c", other);
-    start("c", ADDRESSES.next()).call(other, new Echo(new byte[1], false), PATIENT).join();
+    start(OURS, other);
+    start(OURS, ADDRESSES.next()).call(other, new Echo(new byte[1], false), PATIENT).join();
 
     assertThat(Wait.until(PATIENT, () -> endsWithAProbeDue(other.port()) == 2)).isTrue();
   }
@@ -287,7 +297,7 @@ class NettyNetworkTest {
   @Test
   void aStrangerIsCutOffAtItsFirstBytes() throws IOException {
     Address address = ADDRESSES.next();
-    start("c", address);
+    start(OURS, address);
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
       socket.setSoTimeout((int) PATIENT.toMillis());
       socket.getOutputStream().write(new byte[] {'G', 'E', 'T', ' '});
@@ -298,24 +308,24 @@ class NettyNetworkTest {
   @Test
   void listeningBeyondLoopbackNeedsCertificates() throws IOException {
     NodeConfig node = config(ADDRESSES.next(), "0.0.0.0");
-    assertThatThrownBy(() -> NettyNetwork.open("c", node))
+    assertThatThrownBy(() -> NettyNetwork.open(OURS, node))
         .hasMessageContaining("without certificates");
   }
 
   @Test
   void aNodeThatIsReachedUnderAnothersNameTakesNothing() throws IOException {
-    Address reached = start("c", ADDRESSES.next()).self();
+    Address reached = start(OURS, ADDRESSES.next()).self();
     var meant = new Address("localhost", reached.port());
 
     assertThatThrownBy(
-            start("c", ADDRESSES.next()).call(meant, new Echo(new byte[1], false), PATIENT)::join)
+            start(OURS, ADDRESSES.next()).call(meant, new Echo(new byte[1], false), PATIENT)::join)
         .hasMessageContaining("cannot be reached");
   }
 
   @Test
   void aMessageLargerThanTheLimitOnWaitingBytesArrivesWhole() throws IOException {
-    Calls asker = start("c", ADDRESSES.next());
-    Calls asked = start("c", ADDRESSES.next());
+    Calls asker = start(OURS, ADDRESSES.next());
+    Calls asked = start(OURS, ADDRESSES.next());
     networks.getFirst().level().raise(16);
     record Hash(int value) {}
     record Huge(byte[] bytes) implements NodeRequest<Hash> {}
@@ -354,7 +364,7 @@ class NettyNetworkTest {
 
     public static void main(String[] port) throws IOException {
       var self = new Address("127.0.0.1", Integer.parseInt(port[0]));
-      try (var network = NettyNetwork.open("c", config(self, self.host()))) {
+      try (var network = NettyNetwork.open(OURS, config(self, self.host()))) {
         var sizes = new LinkedBlockingQueue<Integer>();
         network.listen(Large.class, Runnable::run, (_, large) -> sizes.add(large.bytes.length));
         byte[] frame = network.level().encode(new Large(new byte[BYTES]));
@@ -379,7 +389,8 @@ class NettyNetworkTest {
     private static Socket send(Address to, byte[] frame, int bytes) throws IOException {
       var socket = new Socket(to.host(), to.port());
       var from = new Address(to.host(), socket.getLocalPort());
-      byte[] hello = new Hello("c", from, PeerLane.Kind.BULKY).encode(to).toByteArray();
+      byte[] hello =
+          new Hello("ours", from, PeerLane.Kind.BULKY).encode(to, List.of()).toByteArray();
       var out = new DataOutputStream(socket.getOutputStream());
       out.writeInt(hello.length);
       out.write(hello);
@@ -392,7 +403,7 @@ class NettyNetworkTest {
   /** Sends two messages with that many bytes, holding neither in memory, and awaits the second. */
   private List<Integer> sizesReceived(int first, int second) throws IOException {
     record Zeros(byte[] bytes) implements Message {}
-    Address address = start("c", ADDRESSES.next()).self();
+    Address address = start(OURS, ADDRESSES.next()).self();
     var sizes = new CopyOnWriteArrayList<Integer>();
     var done = new CompletableFuture<Boolean>();
     networks
@@ -407,7 +418,9 @@ class NettyNetworkTest {
               }
             });
     byte[] hello =
-        new Hello("c", ADDRESSES.next(), PeerLane.Kind.BULKY).encode(address).toByteArray();
+        new Hello("ours", ADDRESSES.next(), PeerLane.Kind.BULKY)
+            .encode(address, List.of())
+            .toByteArray();
     byte[] empty = networks.getFirst().level().encode(new Zeros(new byte[0]));
     byte[] mebibyte = new byte[1 << 20];
 
@@ -430,7 +443,7 @@ class NettyNetworkTest {
     return sizes;
   }
 
-  private Calls start(String cluster, Address address) throws IOException {
+  private Calls start(ClusterConfig cluster, Address address) throws IOException {
     return serve(NettyNetwork.open(cluster, config(address, address.host())));
   }
 
@@ -457,7 +470,7 @@ class NettyNetworkTest {
     own.write(tls.certificate(), tls.key());
     Address address = ADDRESSES.next();
     return NettyNetwork.open(
-        "c", new NodeConfig("node", dir, address, address.host(), "machine", "zone", tls));
+        OURS, new NodeConfig("node", dir, address, address.host(), "machine", "zone", tls));
   }
 
   private static NodeConfig config(Address address, String bindHost) {

@@ -68,6 +68,6 @@ class RotationTest {
     issuer.issueForNodes().write(files.certificate(), files.key());
     Address address = ADDRESSES.next();
     return NettyNetwork.open(
-        "c", new NodeConfig(name, dir, address, address.host(), name, "zone", files));
+        Clusters.OURS, new NodeConfig(name, dir, address, address.host(), name, "zone", files));
   }
 }

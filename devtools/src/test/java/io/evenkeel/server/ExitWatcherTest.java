@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.config.NodeConfig;
+import io.evenkeel.net.Clusters;
 import io.evenkeel.net.FreeAddresses;
 import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.runtime.Address;
@@ -30,7 +31,8 @@ class ExitWatcherTest {
   void listen() throws IOException {
     neighbour =
         NettyNetwork.open(
-            "c", new NodeConfig("n", Path.of("unused"), address, address.host(), "m", "z", null));
+            Clusters.OURS,
+            new NodeConfig("n", Path.of("unused"), address, address.host(), "m", "z", null));
     neighbour.listen(ExitNotice.class, Runnable::run, (_, notice) -> notices.add(notice));
   }
 

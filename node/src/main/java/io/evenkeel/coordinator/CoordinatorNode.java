@@ -34,7 +34,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
   /** Returns once it listens. Holding the port keeps a second process off the store. */
   public static CoordinatorNode start(ClusterConfig cluster, NodeConfig node) throws IOException {
-    var started = new CoordinatorNode(NettyNetwork.open(cluster.clusterId(), node));
+    var started = new CoordinatorNode(NettyNetwork.open(cluster, node));
     try {
       var calls = new Calls(started.network, started.loop);
       Coordinator coordinator =

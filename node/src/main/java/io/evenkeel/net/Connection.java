@@ -1,5 +1,6 @@
 package io.evenkeel.net;
 
+import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Burst;
 import io.evenkeel.runtime.Message;
@@ -171,8 +172,10 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (lane != null) {
+      ClusterConfig cluster = network.cluster();
       ByteWriter hello =
-          new Hello(network.clusterId(), network.self(), lane.kind()).encode(lane.peer());
+          new Hello(cluster.clusterId(), network.self(), lane.kind())
+              .encode(lane.peer(), cluster.coordinators());
       context.write(Unpooled.copyInt(hello.size()));
       context.write(Unpooled.wrappedBuffer(hello.view()));
     }
@@ -209,7 +212,7 @@ final class Connection extends ByteToMessageDecoder {
       in.skipBytes(Integer.BYTES).readBytes(bytes, 0, length);
       var frame = new ByteReader(bytes, length);
       if (lane == null) {
-        Hello hello = Hello.read(frame, network.clusterId(), network.self());
+        Hello hello = Hello.read(frame, network.cluster(), network.self());
         lane = new PeerLane(hello.sender(), hello.kind());
         network.accepted(lane, this, context.channel());
       } else {

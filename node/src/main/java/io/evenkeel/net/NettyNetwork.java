@@ -1,5 +1,6 @@
 package io.evenkeel.net;
 
+import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
@@ -38,7 +39,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   private static final Duration IDLE_PERIOD = Duration.ofSeconds(30);
   private static final String IDLE_TIMER = "idle";
 
-  private final String clusterId;
+  private final ClusterConfig cluster;
   private final Address self;
   private final Duration idlePeriod;
   private final @Nullable MutualTls tls;
@@ -51,29 +52,30 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   final Arriving arriving = new Arriving();
   private final Map<Address, Long> failedAtNanos = new ConcurrentHashMap<>();
 
-  private NettyNetwork(String clusterId, NodeConfig node, Duration idlePeriod, int threadCount)
+  private NettyNetwork(ClusterConfig cluster, NodeConfig node, Duration idlePeriod, int threadCount)
       throws IOException {
     threads = Sockets.threads("network", threadCount);
     threadsInOrder = Stream.generate(threads::next).limit(threadCount).toList();
     lingering = new Lingering(threadsInOrder.getFirst());
     this.idlePeriod = idlePeriod;
-    this.clusterId = clusterId;
+    this.cluster = cluster;
     self = node.address();
     tls = node.tls() == null ? null : new MutualTls(node.tls());
   }
 
   /** Starts listening. Beyond loopback that is refused without TLS. */
-  public static NettyNetwork open(String clusterId, NodeConfig node) throws IOException {
-    return open(clusterId, node, 1);
+  public static NettyNetwork open(ClusterConfig cluster, NodeConfig node) throws IOException {
+    return open(cluster, node, 1);
   }
 
   /** The same, with the peers divided among that many threads. */
-  public static NettyNetwork open(String clusterId, NodeConfig node, int threadCount)
+  public static NettyNetwork open(ClusterConfig cluster, NodeConfig node, int threadCount)
       throws IOException {
-    return open(clusterId, node, IDLE_PERIOD, threadCount);
+    return open(cluster, node, IDLE_PERIOD, threadCount);
   }
 
-  static NettyNetwork open(String clusterId, NodeConfig node, Duration idlePeriod, int threadCount)
+  static NettyNetwork open(
+      ClusterConfig cluster, NodeConfig node, Duration idlePeriod, int threadCount)
       throws IOException {
     InetAddress host = InetAddress.getByName(node.bindHost());
     if (node.tls() == null && !host.isLoopbackAddress()) {
@@ -83,7 +85,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
               + node.bindHost()
               + " without certificates; make them with init");
     }
-    var network = new NettyNetwork(clusterId, node, idlePeriod, threadCount);
+    var network = new NettyNetwork(cluster, node, idlePeriod, threadCount);
     network.bind(host);
     if (network.tls != null) {
       network.tls.watch(network::replaceConnections);
@@ -212,8 +214,8 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     return idlePeriod;
   }
 
-  String clusterId() {
-    return clusterId;
+  ClusterConfig cluster() {
+    return cluster;
   }
 
   private EventLoop threadOf(PeerLane lane) {

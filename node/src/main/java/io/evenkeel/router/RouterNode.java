@@ -62,7 +62,7 @@ public final class RouterNode implements AutoCloseable {
     ShareServer.refuseFramesForNow();
     NettyNetwork network =
         NettyNetwork.open(
-            cluster.clusterId(),
+            cluster,
             node,
             RouterWiring.networkThreads(cluster, Runtime.getRuntime().availableProcessors()));
     var threads = new SystemThreads();

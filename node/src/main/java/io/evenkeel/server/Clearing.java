@@ -52,7 +52,7 @@ final class Clearing {
       return;
     }
     freeAddress.run();
-    try (NettyNetwork network = NettyNetwork.open(cluster.clusterId(), node);
+    try (NettyNetwork network = NettyNetwork.open(cluster, node);
         var loop = new ThreadLoop("clearing")) {
       var calls = new Calls(network, loop);
       ClusterMap map =

@@ -93,7 +93,7 @@ public final class ServerNode implements AutoCloseable {
     try {
       kept = new KeptMap(store).read(node.name());
       freeAddress.run();
-      NettyNetwork direct = NettyNetwork.open(cluster.clusterId(), node);
+      NettyNetwork direct = NettyNetwork.open(cluster, node);
       closers.push(direct::close);
       network = new DetourNetwork(direct);
     } catch (IOException | RuntimeException e) {

@@ -38,8 +38,7 @@ final class Standby {
       return;
     }
     try {
-      listener =
-          new Listener(NettyNetwork.open(cluster.clusterId(), node), new ThreadLoop("standby"));
+      listener = new Listener(NettyNetwork.open(cluster, node), new ThreadLoop("standby"));
       new Calls(listener.network, listener.loop)
           .serve(
               DiskReport.AskWaiting.class,

@@ -6,8 +6,8 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.net.Clusters;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,6 @@ class CopiedClusterTest extends RestorableCluster {
   }
 
   @Test
-  @KnownBug(value = "copy-talks-to-its-original", failsAt = "own map")
   void soDoesOneThatCan() {
     assertEachGoesItsOwnWay(true);
   }
@@ -29,7 +28,10 @@ class CopiedClusterTest extends RestorableCluster {
     List<byte[]> stores = stores();
     ClusterMap kept = rig.leadersMap();
     apply(new Command.SetEntry("owner", null, "original"));
-    rig.world.filter((from, to, _) -> !inReach && isOfCopy(from) != isOfCopy(to));
+    rig.world.filter(
+        (from, to, _) ->
+            (!inReach && isOfCopy(from) != isOfCopy(to))
+                || !Clusters.accepts(settingsAt(to), settingsAt(from)));
 
     Rig copy = coordinatorsOn(stores);
     List<Rig.Follower> copied =
@@ -45,17 +47,22 @@ class CopiedClusterTest extends RestorableCluster {
     assertHasOwnMap(copy, copied, "staging", "owner");
   }
 
-  private Rig coordinatorsOn(List<byte[]> stores) {
+  private ClusterConfig settingsAt(Address node) {
     ClusterConfig own = rig.cluster;
-    var moved =
-        new ClusterConfig(
+    return !isOfCopy(node)
+        ? own
+        : new ClusterConfig(
             own.clusterId(),
             own.coordinators().stream().map(CopiedClusterTest::inCopy).toList(),
             own.initialServers(),
             own.groups(),
             own.groupSize(),
             own.placement());
-    var copy = new Rig(rig.world, moved, inCopy(client.node().self()));
+  }
+
+  private Rig coordinatorsOn(List<byte[]> stores) {
+    Address router = inCopy(client.node().self());
+    var copy = new Rig(rig.world, settingsAt(router), router);
     THREE.forEach(copy.coordinators::kill);
     for (int i : THREE) {
       copy.coordinators.disk(i).replace(stores.get(i));

@@ -52,7 +52,10 @@ class WishTreeTest {
     return Stream.generate(
             () ->
                 new Wish(
-                    random.ints(1 + random.nextInt(3), 0, STEPS.size()).mapToObj(STEPS::get).toList(),
+                    random
+                        .ints(1 + random.nextInt(3), 0, STEPS.size())
+                        .mapToObj(STEPS::get)
+                        .toList(),
                     random.nextInt(3)))
         .limit(random.nextInt(3))
         .toList();

@@ -104,7 +104,7 @@ final class FrameSender {
     var node =
         new NodeConfig(
             "frames", settings.dir(), address, address.host(), "", "", settings.nodeTls());
-    NettyNetwork network = NettyNetwork.open(cluster.clusterId(), node);
+    NettyNetwork network = NettyNetwork.open(cluster, node);
     var loop = new ThreadLoop("frames");
     var calls = new Calls(network, loop);
     maps = MapFollower.start(cluster, List.of(), loop, network);

@@ -195,7 +195,7 @@ class EarlierReleasesIT {
     ClusterConfig config = cluster.settings().cluster();
     var address = new Address("127.0.0.1", cluster.layout().routerPort(1));
     var node = new NodeConfig("climber", dir, address, address.host(), "machine", "zone", null);
-    try (NettyNetwork network = NettyNetwork.open(config.clusterId(), node);
+    try (NettyNetwork network = NettyNetwork.open(config, node);
         var loop = new ThreadLoop("climber")) {
       var coordinators =
           new RemoteCoordinators(
