@@ -152,6 +152,7 @@ final class CommandBatcher {
     lastEntryNanos = loop.nowNanos();
     var commands = new ArrayList<Command>();
     batch.forEach(each -> commands.addAll(each.commands()));
+    runner.dateOfChange().ifPresent(millis -> commands.add(new Command.DateChange(millis)));
     if (runner.map().featureLevel() >= CatalogHistory.LEVEL) {
       commands.add(new Command.Sign(token, runner.missesCoordinator()));
     }

@@ -68,7 +68,9 @@ public final class Coordinator {
     excuses = new Excuses(loop);
     precedence = new Precedence(loop);
     assurance = new Assurance(cluster.coordinators(), loop, calls);
-    parts = new RaftRunner.Parts(cluster, tuning, loop, network, this::applied);
+    parts =
+        new RaftRunner.Parts(
+            cluster, tuning, loop, network, new ServersTime(loop, calls), this::applied);
     membership = new Membership(parts, index, disk, calls, excuses);
     feed = MapFeed.forCoordinator(loop, network, this::inTouch, this::heard);
     routers = RouterRoster.keep(loop, calls);
@@ -213,6 +215,7 @@ public final class Coordinator {
     if (runner != null) {
       follow(runner);
       excuses.settle(runner);
+      parts.time().refresh(runner.map());
     }
     Leadership duties = leadership();
     if (duties != null) {
@@ -234,6 +237,7 @@ public final class Coordinator {
         && commands.stream().anyMatch(Command.Merge.class::isInstance)) {
       excuses.mended();
     }
+    parts.time().refresh(map);
     ClusterMap before = feed.map();
     if (result.delta() == null) {
       feed.replace(map);

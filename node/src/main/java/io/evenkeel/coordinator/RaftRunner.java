@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,6 +37,7 @@ final class RaftRunner implements Transport {
       Tuning tuning,
       Loop loop,
       Network network,
+      ServersTime time,
       MapReplica.Listener listener) {}
 
   private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -181,6 +183,11 @@ final class RaftRunner implements Transport {
 
   ClusterMap map() {
     return replica.map();
+  }
+
+  /** As {@link ServersTime#dateFor} the present map. */
+  OptionalLong dateOfChange() {
+    return parts.time().dateFor(map());
   }
 
   Commits commits() {

@@ -19,6 +19,7 @@ public record Catalog(
       Set.of(
           ClusterMap.LEVEL_ENTRY,
           CatalogHistory.ENTRY,
+          ChangeDate.ENTRY,
           Level16Dates.ITEMS_ENTRY,
           Level16Dates.PARTS_ENTRY);
 

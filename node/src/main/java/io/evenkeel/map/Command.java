@@ -196,6 +196,10 @@ public sealed interface Command {
   @Since(CatalogHistory.LEVEL)
   record Sign(long token, boolean missesCoordinator) implements Command {}
 
+  /** The time at which its batch was logged, as the {@link ChangeDate} of any change in it. */
+  @Since(ChangeDate.LEVEL)
+  record DateChange(long millis) implements Command {}
+
   /**
    * The leader's note that it goes on without a coordinator, or a server that it has not heard
    * from. Either may be part of another cluster. The {@link CatalogHistory} counts it, so that this

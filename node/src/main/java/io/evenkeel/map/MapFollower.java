@@ -28,12 +28,6 @@ public final class MapFollower extends MapHistory {
   /** About what a new connection costs a coordinator. */
   private static final Duration STARTING_GAP = Duration.ofNanos(2_500_000);
 
-  /** Two watches go unanswered in this time. A change waits a little longer for every server. */
-  private static final long SILENCE_NANOS = Duration.ofMillis(2_500).toNanos();
-
-  /** What was held up in a silence has come within this time of its end. */
-  private static final long BACKLOG_NANOS = Duration.ofSeconds(1).toNanos();
-
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final Loop loop;
   private final Network network;
@@ -41,8 +35,6 @@ public final class MapFollower extends MapHistory {
   private final Upstreams upstreams;
   private final AtomicLong newestHeard = new AtomicLong();
   private volatile long nextPullNanos;
-  private volatile long wordNanos;
-  private volatile long caughtUpNanos;
   private boolean referred;
 
   /** Only a server has one. A router holds nothing that a map could erase. */
@@ -69,8 +61,6 @@ public final class MapFollower extends MapHistory {
     feed = new MapFeed(loop, network);
     upstreams = new Upstreams(cluster.coordinators(), seeds, loop, network.self(), this::current);
     nextPullNanos = loop.nowNanos();
-    wordNanos = loop.nowNanos();
-    caughtUpNanos = loop.nowNanos();
     network.listen(MapMessage.class, loop, this::receive);
     network.onUnreachable(loop, upstreams::unreachable);
   }
@@ -128,21 +118,6 @@ public final class MapFollower extends MapHistory {
   }
 
   @Override
-  public boolean mayHearLate() {
-    long nowNanos = loop.nowNanos();
-    return nowNanos - wordNanos > SILENCE_NANOS || nowNanos - caughtUpNanos < 0;
-  }
-
-  private void noteWord(Address from) {
-    upstreams.heard(from);
-    long nowNanos = loop.nowNanos();
-    if (nowNanos - wordNanos > SILENCE_NANOS) {
-      caughtUpNanos = nowNanos + BACKLOG_NANOS;
-    }
-    wordNanos = nowNanos;
-  }
-
-  @Override
   public void heard(Address from, long version) {
     if (version > newestHeard.get()) {
       newestHeard.accumulateAndGet(version, Math::max);
@@ -196,7 +171,7 @@ public final class MapFollower extends MapHistory {
         }
       }
       case MapMessage.Deltas(long version, List<MapDelta> deltas) -> {
-        noteWord(from);
+        upstreams.heard(from);
         if (rejoining != null && rejoining.isUnconfirmedAfterWord(current(), version)) {
           rejoin(rejoining, from, version, deltas);
           return;
@@ -211,7 +186,7 @@ public final class MapFollower extends MapHistory {
         }
       }
       case MapMessage.Whole(ClusterMap map) -> {
-        noteWord(from);
+        upstreams.heard(from);
         if (rejoining != null && rejoining.isUnconfirmedAfterWord(current(), map.version())) {
           rejoining.compare(current(), map);
         }

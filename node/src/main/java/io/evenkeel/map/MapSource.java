@@ -32,14 +32,6 @@ public interface MapSource {
   /** Notes that another node has that version, to be fetched from it if it is newer. Cheap. */
   void heard(Address from, long version);
 
-  /**
-   * Whether this node is, or has only just been, without word of the map for so long that a change
-   * may have been acknowledged before it came. A pause of its own counts too.
-   */
-  default boolean mayHearLate() {
-    return false;
-  }
-
   /** The highest version that this node has, or has been told of. */
   default long newestHeard() {
     return current().version();

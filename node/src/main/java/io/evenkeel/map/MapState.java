@@ -169,6 +169,7 @@ public final class MapState {
         case Command.NoteIntent _ -> {}
         case Command.NoteAbsence _ -> draft.noteAbsence();
         case Command.Sign sign -> draft.sign(sign);
+        case Command.DateChange date -> draft.date(date);
         case Command.DatePins _ -> draft.datePins();
         case Command.Found(long founding) -> draft.found(founding);
         case Command.Merge(ClusterMap found) -> {

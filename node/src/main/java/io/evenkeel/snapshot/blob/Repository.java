@@ -1,5 +1,6 @@
 package io.evenkeel.snapshot.blob;
 
+import io.evenkeel.map.ChangeDate;
 import io.evenkeel.runtime.ApiException;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +9,7 @@ import java.util.TreeMap;
 /** A repository as it was registered, with OpenSearch's settings. They hold no secret. */
 public record Repository(String name, String type, Map<String, String> settings) {
   /** How the keys start under which the map's registry lists them. */
-  public static final String KEYS = "repository/";
+  public static final String KEYS = ChangeDate.REPOSITORIES;
 
   public static final String LOG_INTERVAL = "log_interval";
 

@@ -2,6 +2,7 @@ package io.evenkeel.snapshot.work;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.ChangeDate;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
@@ -191,7 +192,7 @@ public final class AgreedClock implements InstantSource {
   }
 
   private void poll() {
-    polling = map.featureLevel() >= LEVEL && SeenDefinitions.hasRepository(map);
+    polling = map.featureLevel() >= LEVEL && ChangeDate.hasRepository(map);
     List<ServerInfo> panel = polling ? panel() : List.of();
     var peers = new LinkedHashMap<String, Address>();
     for (ServerInfo server : panel) {

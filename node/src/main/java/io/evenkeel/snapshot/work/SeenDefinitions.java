@@ -1,14 +1,15 @@
 package io.evenkeel.snapshot.work;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.ChangeDate;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.snapshot.Timeline;
 import io.evenkeel.snapshot.Timeline.Revision;
-import io.evenkeel.snapshot.blob.Repository;
 import io.evenkeel.store.KeptRevisions;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.wire.Hashes;
@@ -16,12 +17,14 @@ import io.evenkeel.wire.Since;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A server's own {@link Timeline}, which it keeps in its record store once a repository has been
- * registered, since a log that is turned on later reaches back to the snapshots. Its clock is one
- * of those that date writes, and it runs whether or not a router does. Thread-safe.
+ * registered, since a log that is turned on later reaches back to the snapshots. A change takes its
+ * time from the {@link ChangeDate}. If it has none, or this server skipped a change, it is marked
+ * as late. Thread-safe.
  */
 public final class SeenDefinitions {
   public static final int LEVEL = 16;
@@ -44,18 +47,14 @@ public final class SeenDefinitions {
   public record Revisions(List<Revision> all) {}
 
   private final KeptRevisions<Revision> kept;
-  private final Address self;
-  private final MapSource maps;
   private final Timeline timeline = new Timeline();
   private ClusterMap noted = ClusterMap.EMPTY;
   private long version;
 
-  /** That of the last map in this run, or 0. */
+  /** The newest that it is known to have had, whether or not that changed a definition. */
   private long seenVersion;
 
-  private SeenDefinitions(RecordStore store, Address self, MapSource maps) {
-    this.self = self;
-    this.maps = maps;
+  private SeenDefinitions(RecordStore store) {
     kept =
         new KeptRevisions<>(
             store, Revision.class, each -> new long[] {each.mapVersion(), Hashes.of(each.key())});
@@ -63,12 +62,17 @@ public final class SeenDefinitions {
       timeline.add(each);
       version = each.mapVersion();
     }
+    seenVersion = version;
   }
 
   public static void serve(
       Calls calls, Loop loop, MapSource maps, RecordStore store, InstantSource time) {
-    var seen = new SeenDefinitions(store, calls.self(), maps);
+    var seen = new SeenDefinitions(store);
     maps.subscribe(loop, map -> seen.note(map, time.millis()));
+    calls.serve(
+        ChangeDate.AskTime.class,
+        Runnable::run,
+        _ -> completedFuture(new ChangeDate.Time(time.millis())));
     calls.serve(
         AskRevisions.class,
         loop,
@@ -85,19 +89,15 @@ public final class SeenDefinitions {
     return text == null ? null : Long.toHexString(Hashes.of(text));
   }
 
-  static boolean hasRepository(ClusterMap map) {
-    return map.registry().keySet().stream().anyMatch(key -> key.startsWith(Repository.KEYS));
-  }
-
   private synchronized void note(ClusterMap map, long nowMillis) {
-    boolean late =
-        seenVersion == 0 || maps.mayHearLate() || (map.version() > seenVersion + 1 && isAway(map));
+    Optional<ChangeDate> date = ChangeDate.ofOnlyChangeSince(seenVersion, map);
     seenVersion = Math.max(seenVersion, map.version());
     if (map.version() > version && map.featureLevel() >= LEVEL && Timeline.mayDiffer(noted, map)) {
       var before = new LinkedHashSet<>(timeline.all());
-      if (!before.isEmpty() || hasRepository(map)) {
-        timeline.note(map, nowMillis);
-        if (late) {
+      if (!before.isEmpty() || ChangeDate.hasRepository(map)) {
+        // Neither is too early, and no write that this server dates may precede its mapping.
+        timeline.note(map, Math.min(nowMillis, date.map(ChangeDate::millis).orElse(nowMillis)));
+        if (date.isEmpty()) {
           timeline.markLate(map.version(), nowMillis);
         }
         timeline.trim(map);
@@ -106,10 +106,6 @@ public final class SeenDefinitions {
       noted = map;
       version = map.version();
     }
-  }
-
-  private boolean isAway(ClusterMap map) {
-    return map.servers().stream().noneMatch(each -> each.live() && each.address().equals(self));
   }
 
   private synchronized Revisions answer(AskRevisions ask) {

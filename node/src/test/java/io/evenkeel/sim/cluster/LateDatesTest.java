@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.http.SimHttp.Answer;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Lists;
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -29,7 +28,6 @@ class LateDatesTest {
   }
 
   @Test
-  @KnownBug(value = "paused-server-misdates-a-change", failsAt = "the restored mapping")
   void andThoughOnlyTwoThatWereCutOffTogetherAre() {
     play(2, LateDatesTest::cutOff);
   }
@@ -76,11 +74,9 @@ class LateDatesTest {
 
               Answer reply = run.restore(moment.get());
 
-              assertThat(reply.status()).as("%s", reply).isIn(200, 400, 409);
-              if (reply.status() == 200) {
-                assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt()).isEqualTo(2);
-                assertThat(run.get("/copy/_mapping")).as("the restored mapping").contains("city");
-              }
+              assertThat(reply.status()).as("%s", reply).isEqualTo(200);
+              assertThat(run.ok("GET", "/copy/_count", "").path("count").asInt()).isEqualTo(2);
+              assertThat(run.get("/copy/_mapping")).as("the restored mapping").contains("city");
             })
         .run();
   }
