@@ -1,6 +1,6 @@
 # After a start on old disks, the newest disks are red too
 
-Status: open
+Status: fixed
 Kind: other promise
 
 **Found by** a tester, on real processes.
@@ -9,9 +9,10 @@ Kind: other promise
 
 **Cause.** The run on old disks began a branch, and shipped rounds with no write in them. The newest disks know none of that branch, so in `Branching.lacksShippedWrites` no round counts as kept, and that is taken to mean that writes are lacking. It never compares the branch's last round with its beginning. The fault came with [the wait](old-disks-go-green-beside-the-log.md), so 0.3.0 lacks it.
 
-**To try.** Let the branch before decide when the newest took no write, as it does [when that has no round](second-old-disks-go-green.md). That needs the sequence numbers at which the old disks started, and nothing stores them. Two stand-ins fall short:
+**Fix.** The branch before decides if the newest took no write, as it does [when that has no round](second-old-disks-go-green.md).
+We first held that this needs the sequence numbers at which the old disks started, which nothing stores. But the branch's hidden snapshot already notes, for `latest`, whether each index has had a write since.
+So a branch took none if that note says so of every index in its first round, that round has no write, and its last round has reached no further.
 
-- The branch's first round. Writes are taken for about 8 s before the loss is noticed, and those are in its hidden snapshot, so their loss would go unnoticed.
-- The last round that the old disks knew. There may be none, and disks that were copied under load have writes past it.
+**Test.** `DisksBehindTheLogTest.theNewestDisksGoOnAfterOldOnesThatTookNoWrite`. Three more there still wait: after a write in the hidden snapshot, after one in a round, and on disks between the old and the newest.
 
-**Test.** `DisksBehindTheLogTest.theNewestDisksGoOnAfterOldOnesThatTookNoWrite` is expected to fail.
+**Cost.** A few more files are read, once, when a branch begins.

@@ -10,7 +10,9 @@ import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.Damage;
+import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.Sites;
 import io.evenkeel.snapshot.work.Witness;
 import java.time.Duration;
 import java.time.Instant;
@@ -121,8 +123,8 @@ public final class Branching {
 
   /**
    * Whether the log of the line's last branch went on from the file of that time, by writes that no
-   * operator has given up on since. If the disks know nothing of that branch and it has no round,
-   * the one before it decides.
+   * operator has given up on since. If the disks know nothing of that branch and it has shipped no
+   * write, the one before it decides.
    */
   private boolean lacksShippedWrites(List<Branch> line, long keptMillis) {
     List<Branch> labels = lastBranchOf(line);
@@ -132,7 +134,9 @@ public final class Branching {
             .filter(round -> labels.stream().anyMatch(label -> label.labels(Log.uuidOf(round))))
             .toList();
     List<Branch> earlier = line.subList(0, line.size() - labels.size());
-    if (rounds.isEmpty() && keptMillis == 0 && !earlier.isEmpty()) {
+    if (keptMillis == 0
+        && !earlier.isEmpty()
+        && (rounds.isEmpty() || tookNoWrite(labels, rounds))) {
       return lacksShippedWrites(earlier, keptMillis(lastBranchOf(earlier)));
     }
     long acceptedMillis = Rollbacks.acceptedMillis(parts.coordination().map());
@@ -148,6 +152,24 @@ public final class Branching {
           .orElse(true);
     } catch (Damage _) {
       return true;
+    }
+  }
+
+  /** Whether neither the sequels that carried a branch's indexes over nor its rounds have one. */
+  private boolean tookNoWrite(List<Branch> labels, List<String> rounds) {
+    var log = new Log(archive.blobs());
+    try {
+      List<IndexId> unused =
+          archive.sequels().stream()
+              .filter(sequel -> labels.stream().anyMatch(label -> label.labels(sequel.id().uuid())))
+              .flatMap(sequel -> Stranded.unusedIn(sequel, archive))
+              .toList();
+      Log.Round first = log.read(rounds.getFirst());
+      return first.parts().stream()
+              .allMatch(part -> unused.contains(part.index()) && !part.hasWrites())
+          && first.reached().equals(log.read(rounds.getLast()).reached());
+    } catch (Damage _) {
+      return false;
     }
   }
 
@@ -217,6 +239,7 @@ public final class Branching {
 
   private Branch begin(Branch branch) {
     witnesses.announce(branch, branch.beganMillis());
+    Sites.store(branch, parts.coordination().coordinators(), archive.blobs());
     branch.store(archive.blobs());
     return branch;
   }

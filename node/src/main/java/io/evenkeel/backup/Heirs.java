@@ -65,7 +65,7 @@ final class Heirs {
     }
 
     void follow(Log.Part part) {
-      tookWrite |= part.stretches().stream().anyMatch(each -> !each.blocks().isEmpty());
+      tookWrite |= part.hasWrites();
       if (!deleted && part.throughMillis() > liveThroughMillis) {
         if (!Log.isForgotten(part.definition())) {
           opened = opened || RestoreNote.isWhole(part.definition());

@@ -196,6 +196,10 @@ public record Moments(SnapshotParts parts, RepositoryJob job) {
     }
     if (!takesGivenUp) {
       others.refuseIfGivenUp(snapshot(archive), replays.lastRounds(), heirs.laterBranches());
+      others.refuseIfElsewhere(
+          snapshot(archive),
+          sources.stream().flatMap(source -> Stream.ofNullable(source.sequel())).toList(),
+          replays.lastRounds());
     }
     List<Moment> moments =
         IntStream.range(0, indexes.size())

@@ -7,11 +7,14 @@ import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.Log;
+import io.evenkeel.snapshot.Sites;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Keeps a copy's rounds out of a restore by what the repository shows, which is all that another
@@ -70,6 +73,42 @@ record OtherWriters(SnapshotParts parts, Archive archive) {
                     returned -> {
                       throw twoHistories(returned);
                     }));
+  }
+
+  /**
+   * Throws a 409 if another cluster's replay would go on in the files of a different {@linkplain
+   * Sites site}. Their writer is a copy, and the original may be running where it cannot ship.
+   *
+   * @param sequels the uuids of those that the replay starts from
+   * @param lastRounds the time of the last round that the replay reads under each label
+   */
+  void refuseIfElsewhere(
+      Archive.Snapshot snapshot, List<String> sequels, Map<Branch, Long> lastRounds) {
+    Branches branches = Branches.in(archive.blobs());
+    if (branches.isOf(snapshot, parts.coordination().map())) {
+      return;
+    }
+    Sites sites = Sites.in(archive.blobs());
+    Branch first = branches.of(snapshot.id()).orElse(Branch.UNLABELLED);
+    for (Branch read : branches.all()) {
+      if (lastRounds.containsKey(read) || sequels.stream().anyMatch(read::labels)) {
+        // The snapshot may be from before sites were stored.
+        Optional<String> home =
+            Stream.concat(
+                    Stream.of(first),
+                    branches.ofCluster(read.cluster()).stream()
+                        .filter(label -> label.beganMillis() >= first.beganMillis()))
+                .flatMap(label -> sites.of(label).stream())
+                .findFirst();
+        if (sites.of(read).isPresent() && home.isPresent() && !sites.of(read).equals(home)) {
+          throw new ApiException(
+              409,
+              Branching.CONFLICT,
+              "from %s the log is that of a copy of the snapshot's cluster, with other coordinators. If that copy took the cluster's place, set [include_given_up], or --given-up in the command. Otherwise name an earlier moment, or let the original reach the repository"
+                  .formatted(Instant.ofEpochMilli(read.beganMillis())));
+        }
+      }
+    }
   }
 
   private static ApiException twoHistories(Branch returned) {

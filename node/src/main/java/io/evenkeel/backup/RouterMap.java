@@ -3,8 +3,10 @@ package io.evenkeel.backup;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,8 @@ public interface RouterMap {
 
   /** The map once it meets the condition, or when the time is up. */
   ClusterMap await(Predicate<ClusterMap> condition, Duration timeout);
+
+  List<Address> coordinators();
 
   /** Whether the coordinators have answered lately. */
   boolean isCoordinated();

@@ -64,6 +64,13 @@ record Stranded(Branch branch, List<IndexId> indexes, List<SnapshotId> bases) {
             .toList());
   }
 
+  /** Those of a sequel's indexes that had taken no write since the disks came back. */
+  static Stream<IndexId> unusedIn(Archive.Snapshot sequel, Archive archive) {
+    Map<String, String> notes = sequel.problem() == null ? archive.bodies(sequel.id()) : Map.of();
+    return sequel.indexes().stream()
+        .filter(index -> Writes.NONE.name().equals(notes.get(index.name())));
+  }
+
   private static List<IndexId> indexesOf(Stream<Archive.Snapshot> snapshots) {
     return snapshots.flatMap(each -> each.indexes().stream()).distinct().toList();
   }

@@ -62,6 +62,10 @@ public record Log(Blobs blobs) {
       return stretches.stream().allMatch(Stretch::isLast);
     }
 
+    public boolean hasWrites() {
+      return stretches.stream().anyMatch(each -> !each.blocks().isEmpty());
+    }
+
     /** The same writes, for moments up to that time only. */
     public Part until(long millis, String definitionThen) {
       return new Part(

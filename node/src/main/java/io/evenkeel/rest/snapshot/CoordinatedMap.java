@@ -6,8 +6,10 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Registry;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,11 @@ record CoordinatedMap(Coordination coordination) implements RouterMap {
   @Override
   public ClusterMap await(Predicate<ClusterMap> condition, Duration timeout) {
     return coordination.await(condition, timeout);
+  }
+
+  @Override
+  public List<Address> coordinators() {
+    return coordination.cluster().coordinators();
   }
 
   @Override

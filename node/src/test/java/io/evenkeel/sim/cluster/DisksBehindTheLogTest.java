@@ -8,9 +8,10 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Rollbacks;
 import io.evenkeel.snapshot.Branches;
 import io.evenkeel.snapshot.Log;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster whose every disk was put back, so that only its shipped log can tell. */
 class DisksBehindTheLogTest {
@@ -80,7 +81,6 @@ class DisksBehindTheLogTest {
   }
 
   @Test
-  @KnownBug(value = "newest-disks-stay-red", failsAt = "health on the newest disks")
   void theNewestDisksGoOnAfterOldOnesThatTookNoWrite() {
     play(
         run -> {
@@ -92,6 +92,47 @@ class DisksBehindTheLogTest {
           run.pass(15);
           assertThat(run.get(HEALTH)).as("health on the newest disks").contains("\"green\"");
           assertGoesOn(run);
+        });
+  }
+
+  /** The write is in the hidden snapshot, or else in a round. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butTheyWaitIfTheOldOnesTookAWrite(boolean accepted) {
+    play(
+        run -> {
+          Runnable putBack = loseAWrite(run);
+          Runnable newest = copyDisks(run);
+          if (accepted) {
+            putBack.run();
+            run.ok("POST", "/_evenkeel/accept_rollback", "");
+            run.add(3);
+          } else {
+            run.unmounted(
+                () -> {
+                  putBack.run();
+                  run.add(3);
+                });
+          }
+          run.pass(15);
+          newest.run();
+          run.pass(15);
+          assertWaits(run);
+        });
+  }
+
+  @Test
+  void andSoDoDisksBetweenTheTwo() {
+    play(
+        run -> {
+          Runnable putBack = loseAWrite(run);
+          Runnable between = copyDisks(run);
+          run.add(3);
+          run.pass(3);
+          putBack.run();
+          between.run();
+          run.pass(15);
+          assertWaits(run);
         });
   }
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.snapshot.Archive;
 import io.evenkeel.snapshot.Branch;
 import io.evenkeel.snapshot.Branches;
@@ -18,6 +19,7 @@ import io.evenkeel.snapshot.IndexId;
 import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.Mark;
+import io.evenkeel.snapshot.Sites;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.store.MemoryDisk;
@@ -25,11 +27,14 @@ import io.evenkeel.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a log gives when a copy of its cluster runs on the same repository. */
@@ -353,8 +358,45 @@ class LogBesideACopyTest {
         });
   }
 
-  /** The snapshot and the rounds are made to be another cluster's, so this one is the third. */
+  @ParameterizedTest
+  @CsvSource({"copy, false, 409", "copy, true, 200", "original, false, 200"})
+  void itIsRefusedALogFromOtherCoordinatorsUnlessItAsks(String host, boolean asks, int status) {
+    play(
+        run -> {
+          Answer reply = restoreAsAThirdCluster(run, 180, false, host, asks);
+
+          assertThat(reply.status()).as("%s", reply).isEqualTo(status);
+          assertThat(reply.toString().contains("other coordinators")).isEqualTo(status == 409);
+        });
+  }
+
+  @Test
+  void aLabelNamesItsCoordinatorsAndARestartKeepsThem() {
+    play(
+        run -> {
+          run.begin("1s");
+          whileStopped(run, () -> {});
+          run.pass(15);
+          Sites sites = Sites.in(run.blobs());
+
+          assertThat(Branches.in(run.blobs()).all().stream().map(sites::of))
+              .hasSizeGreaterThan(1)
+              .allMatch(Optional::isPresent);
+          assertThat(Set.copyOf(sites.byLabel().values())).hasSize(1);
+        });
+  }
+
   private static Answer restoreAsAThirdCluster(BackupScript run, int silentSeconds, boolean runs) {
+    return restoreAsAThirdCluster(run, silentSeconds, runs, "original", false);
+  }
+
+  /**
+   * The snapshot and the rounds are made to be another cluster's, so this one is the third.
+   *
+   * @param laterHost that of the coordinator under which the later label was begun
+   */
+  private static Answer restoreAsAThirdCluster(
+      BackupScript run, int silentSeconds, boolean runs, String laterHost, boolean takesGivenUp) {
     run.begin("1m");
     run.pass(60);
     var log = new Log(run.blobs());
@@ -364,12 +406,14 @@ class LogBesideACopyTest {
     Log.Part next = log.read(log.rounds().getLast()).parts().getFirst();
     long now = run.cluster.whole.time.millis();
     var originals = new Branch(1, 0, "0".repeat(12), 1, 0, 0);
+    Sites.store(originals, List.of(new Address("original", 1)), run.blobs());
     originals.store(run.blobs());
     IndexId index = giveSnapshotTo(run, originals);
     Function<Log.Part, Log.Round> theirs =
         part -> new Log.Round(List.of(new Log.Part(index, part.definition(), part.stretches())));
     log.append(originals, now - 1, theirs.apply(before));
     Branch later = originals.relabelled(0, now);
+    Sites.store(later, List.of(new Address(laterHost, 1)), run.blobs());
     later.store(run.blobs());
     log.append(later, now, theirs.apply(afterRestart(before, now)));
 
@@ -380,8 +424,8 @@ class LogBesideACopyTest {
             "POST %s/theirs/_restore?wait_for_completion %s"
                 .formatted(
                     SnapshotRun.REPOSITORY,
-                    "{'rename_pattern': '.+', 'rename_replacement': 'copy', 'until': '%d'}"
-                        .formatted(moment)));
+                    "{'rename_pattern': '.+', 'rename_replacement': 'copy', 'until': '%d', 'include_given_up': %b}"
+                        .formatted(moment, takesGivenUp)));
     run.pass(silentSeconds);
     if (runs) {
       later.setAside(run.blobs());
