@@ -1,6 +1,6 @@
 # A copy of a cluster talks to its original, and a server's map can fork
 
-Status: open
+Status: fixed
 Kind: other
 
 **Found by** the project's own tests. `EarlierReleasesIT` failed once in about thirty openings, while three runs of it shared a machine.
@@ -19,17 +19,12 @@ We first suspected the rise from feature level 15, with a late server. But all f
 | Two, which cannot reach each other | 118 | Never |
 | Two, which can | 118 | Twice, in the one that had moved. Once a server also never joined |
 
-One run of the test alone on a machine has no such twin. What the two clusters do to each other's listings has not been tried.
+One run of the test alone on a machine has no such twin.
 
-**A fix that is designed, and not made.** A connection's first frame would end with a hash of each coordinator's address, and a node would turn away a peer that names none of its own.
-Those addresses are fixed for a cluster's life, and two clusters that reach each other cannot both listen on them. The comparison of maps would stay as it is.
-A draft passed the network's tests, and 0.3.0's reader of that frame ignored the added bytes. It has not run in a cluster, so these are left to check:
+**Fix.** A connection's first frame ends with a hash of each coordinator's address, and a node turns away a peer that names none of its own.
+Those addresses are fixed for a cluster's life, and two clusters that reach each other cannot both listen on them. 0.3.0 ignores the added bytes, and a peer that sends none is taken.
 
-- A rolling upgrade from 0.3.0, with `bin/try-upgrade`.
-- A cluster whose coordinators are all given other addresses. Its nodes could no longer be restarted one at a time.
-- Two real clusters from one folder, at once.
-
-It would not help if either cluster runs 0.3.0, or if the copy keeps the coordinators' names and resolves them to other machines.
+On real processes, a cluster rolled from 0.3.0 under writes, with one server taken back, and kept all 402 acknowledged writes. A copy of its folder then ran beside it on other ports, and each kept its own indexes.
 
 | Other options | Why not |
 |---|---|
@@ -37,4 +32,7 @@ It would not help if either cluster runs 0.3.0, or if the copy keeps the coordin
 | Give a copy a new id | The stores have the id, and an operator would have to remember it |
 | Demand the same list of coordinators | A node with one wrong address works today, and would be shut out by an upgrade |
 
-**Test.** `CopiedClusterTest.soDoesOneThatCan` is expected to fail: the copy takes a change that the original made after the copying. The simulator has no first frame, so it must learn the same rule with the fix.
+**Test.** `CopiedClusterTest.soDoesOneThatCan`, in which the real first frame decides what the simulator delivers, and `HelloTest`.
+
+**Cost.** Up to 20 bytes for each connection. If all the coordinators are given other addresses, the nodes cannot be restarted one at a time.
+It does not help if either cluster runs 0.3.0, or if the copy keeps the coordinators' names and resolves them to other machines.

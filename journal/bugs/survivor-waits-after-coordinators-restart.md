@@ -9,6 +9,11 @@ Kind: other
 
 **Cause.** Coordinators that have restarted together may be from a backup. The survivor may then be a server that was evicted since, and the silent two may have later writes. So its eviction of them is not accepted until one answers, or both are declared lost.
 
-**Left to try.** Let a running router vouch that it has seen no later map. That proves nothing if it was cut off with the survivor.
+**What we tried.** We let one coordinator that never stopped vouch for the map. The survivor then answered.
+But take a second run, in which that coordinator and the survivor are cut off. The others evict the survivor and go on, their servers stop, and their coordinators are put back from a backup of the instant of the cut.
+All three coordinators have the same map, and the change accepted the stale server's eviction of the two that had the writes. So we took it out.
 
-**Test.** Open: `OutageTest.theLastMemberOfAGroupAnswersThoughMostCoordinatorsRestartedAsTheOthersDied`.
+**Why no fix is possible.** Every running node sees the same in both runs: a silence, and then two coordinators with the old log. The survivor's answers are right in one and lack acknowledged writes in the other.
+A router's word proves nothing either, since it may be cut off with them. Only the two silent servers can tell, or an operator with `declare-lost`.
+
+**Test.** Open: `OutageTest.theLastMemberOfAGroupAnswersThoughMostCoordinatorsRestartedAsTheOthersDied`. The second run is `ForkedMapTest.norIfACoordinatorThatNeverStoppedWasCutOffWithIt`.

@@ -187,6 +187,26 @@ class ForkedMapTest extends RestorableCluster {
     assertThat(rig.leadersMap().group(0).inSync()).isEqualTo(kept.group(0).inSync());
   }
 
+  /** All that this coordinator sees is what it would if the other two had only lost power. */
+  @Test
+  void norIfACoordinatorThatNeverStoppedWasCutOffWithIt() {
+    int witness = (rig.coordinators.leader() + 1) % 3;
+    List<Integer> others = THREE.stream().filter(i -> i != witness).toList();
+    List<byte[]> backup = stores();
+    ClusterMap old = rig.leadersMap();
+    rig.world.isolate(rig.coordinators.address(witness));
+    rig.world.isolate(servers.get(2).node().self());
+    apply(keepingOnly(0, 1));
+    Stream.of(servers.get(0), servers.get(1), client).forEach(each -> each.node().crash(false));
+    others.forEach(i -> restart(i, backup.get(i)));
+    assertThat(rig.coordinators.get(witness).map()).isEqualTo(old);
+    rig.world.heal();
+    rig.world.runFor(LONG);
+
+    assertThat(rig.await(servers.get(2).coordinators().submit(keepingOnly(2))))
+        .isInstanceOf(Outcome.Unknown.class);
+  }
+
   @Test
   void twoThatWereEvictedAndReplacedCanEvictTheThirdButThatIsAFork() {
     ClusterMap kept =
