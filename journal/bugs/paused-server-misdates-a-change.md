@@ -21,6 +21,6 @@ It adds the whole time since it asked, and 2% for drift. So a date is never too 
 
 The mark for a late date stays, and rests on versions alone. A server that skips from one whole map to a later one never saw the definitions between them, and the date says whether there were any. A change with no date is marked too.
 
-**Test.** `LateDatesTest`, which now demands a 200, where it also took a refusal.
+**Test.** `LateDatesTest`, which now demands a 200, where it also took a refusal, and `TimelineTest`.
 
 **Cost.** While there is a repository, two small calls a second from each coordinator, and about 50 bytes in the map. It takes feature level 18. Until then, the moments between the last round and a change of definition are refused.

@@ -107,8 +107,25 @@ public final class Timeline {
         && one.pinnedWords().equals(other.pinnedWords()));
   }
 
-  /** Adds whatever a newer map has changed. */
-  public void note(ClusterMap map, long millis) {
+  /**
+   * Adds whatever a newer map has changed. It takes the coordinators' date, but none that is before
+   * an earlier change's. Nor one after now, or this server's writes could precede their mapping.
+   *
+   * @param date if there is none, the changes may have happened at any time before now
+   */
+  public void note(ClusterMap map, long nowMillis, Optional<Long> date) {
+    long datedMillis = date.orElse(nowMillis);
+    List<Revision> datedLater = all().stream().filter(each -> each.millis > datedMillis).toList();
+    long millis =
+        Math.min(
+            nowMillis, datedLater.stream().mapToLong(Revision::millis).max().orElse(datedMillis));
+    if (date.isEmpty() || datedLater.stream().anyMatch(this::isLate)) {
+      add(new Revision(lateKey(map.version(), millis), map.version(), millis, null));
+    }
+    textsIn(map).forEach((key, text) -> add(new Revision(key, map.version(), millis, text)));
+  }
+
+  private Map<String, @Nullable String> textsIn(ClusterMap map) {
     var texts = new TreeMap<String, @Nullable String>();
     byKey.keySet().stream()
         .filter(key -> !key.startsWith(HORIZON))
@@ -126,12 +143,7 @@ public final class Timeline {
     ObjectNode pins = JsonNodeFactory.instance.objectNode();
     map.pinnedWords().forEach(pins.putArray(PINS)::add);
     texts.put(PINS, pins.toString());
-    texts.forEach((key, text) -> add(new Revision(key, map.version(), millis, text)));
-  }
-
-  /** Says that what was noted of that version at that time may have happened any time before. */
-  public void markLate(long mapVersion, long millis) {
-    add(new Revision(lateKey(mapVersion, millis), mapVersion, millis, null));
+    return texts;
   }
 
   private static String lateKey(long mapVersion, long millis) {

@@ -3,11 +3,14 @@ package io.evenkeel.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.MapState;
 import io.evenkeel.snapshot.Timeline.Revision;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +68,37 @@ class TimelineTest {
     assertThat(timeline.holderOf("jobs", 8_000)).isEmpty();
     assertThat(timeline.holderOf("jobs", 9_000)).contains(restored);
     assertThat(timeline.holderOf("firms", 2_000)).isEmpty();
+  }
+
+  @Test
+  void aChangeHasItsDateUnlessItWasHeardOfEarlier() {
+    var timeline = new Timeline();
+    timeline.note(mapWith(1, "one"), 100, Optional.of(50L));
+    timeline.note(mapWith(2, "two"), 200, Optional.of(210L));
+
+    assertThat(timeline.of("/a")).map(Revision::millis).containsExactly(50L, 200L);
+    assertThat(timeline.unknownUntil("/a", 150)).isEmpty();
+  }
+
+  @Test
+  void aDateDoesNotHideAnEarlierChangeThatHadNone() {
+    var timeline = new Timeline();
+    timeline.note(mapWith(1, "one"), 10, Optional.of(10L));
+    timeline.note(mapWith(2, "two"), 900, Optional.empty());
+    timeline.note(mapWith(3, "three"), 901, Optional.of(500L));
+
+    assertThat(timeline.unknownUntil("/a", 400)).hasValue(900);
+    assertThat(timeline.unknownUntil("/a", 600)).hasValue(900);
+    assertThat(stateAt(timeline, 900)).containsEntry("/a", "three");
+  }
+
+  private static ClusterMap mapWith(long version, String text) {
+    var state = new MapState(3);
+    for (int made = 1; made < version; made++) {
+      state.apply(List.of(new Command.SetEntry("other" + made, null, "")));
+    }
+    state.apply(List.of(new Command.SetEntry("/a", null, text)));
+    return state.map();
   }
 
   private static Map<String, String> stateAt(Timeline timeline, long millis) {

@@ -95,11 +95,7 @@ public final class SeenDefinitions {
     if (map.version() > version && map.featureLevel() >= LEVEL && Timeline.mayDiffer(noted, map)) {
       var before = new LinkedHashSet<>(timeline.all());
       if (!before.isEmpty() || ChangeDate.hasRepository(map)) {
-        // Neither is too early, and no write that this server dates may precede its mapping.
-        timeline.note(map, Math.min(nowMillis, date.map(ChangeDate::millis).orElse(nowMillis)));
-        if (date.isEmpty()) {
-          timeline.markLate(map.version(), nowMillis);
-        }
+        timeline.note(map, nowMillis, date.map(ChangeDate::millis));
         timeline.trim(map);
       }
       kept.replace(before, new LinkedHashSet<>(timeline.all()));
