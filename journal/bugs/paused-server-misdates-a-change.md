@@ -23,4 +23,4 @@ The mark for a late date stays, and rests on versions alone. A server that skips
 
 **Test.** `LateDatesTest`, which now demands a 200, where it also took a refusal, and `TimelineTest`.
 
-**Cost.** While there is a repository, two small calls a second from each coordinator, and about 50 bytes in the map. It takes feature level 18. Until then, the moments between the last round and a change of definition are refused.
+**Cost.** Once a repository has been registered, two small calls a second from each coordinator, and about 50 bytes in the map. It takes feature level 18. Until then, the moments between the last round and a change of definition are refused.

@@ -47,7 +47,7 @@ final class ServersTime {
   /** Asks the next server if that is due, while changes of that map are to be dated. */
   void refresh(ClusterMap map) {
     long askedNanos = loop.nowNanos();
-    if (askedNanos - dueNanos < 0 || !isWantedIn(map)) {
+    if (askedNanos - dueNanos < 0 || !ChangeDate.isWantedIn(map)) {
       return;
     }
     List<ServerInfo> live = map.servers().stream().filter(ServerInfo::live).toList();
@@ -73,16 +73,12 @@ final class ServersTime {
   OptionalLong dateFor(ClusterMap map) {
     long nowNanos = loop.nowNanos();
     readings.removeIf(reading -> nowNanos - reading.askedNanos > LIFE_NANOS);
-    return isWantedIn(map)
+    return ChangeDate.isWantedIn(map)
         ? readings.stream()
             .mapToLong(reading -> reading.latestAt(nowNanos))
             .sorted()
             .skip(readings.size() / 2)
             .findFirst()
         : OptionalLong.empty();
-  }
-
-  private static boolean isWantedIn(ClusterMap map) {
-    return map.featureLevel() >= ChangeDate.LEVEL && ChangeDate.hasRepository(map);
   }
 }

@@ -9,17 +9,18 @@ import java.util.TreeMap;
 
 /**
  * When the coordinators logged the last change of a map's {@link Catalog}. It is an entry of the
- * registry, so a server that hears of the change late still knows its time. A change that they
- * could not date removes the entry.
+ * registry, so a server that hears of the change late still knows its time. It is kept from the
+ * first repository on, since a log that is turned on again reaches back.
  *
  * @param version that of the map which the change made
- * @param millis since 1970, by the clock that dates writes. It is never too early
+ * @param millis since 1970, by the clock that dates writes. It is never too early, and 0 if they
+ *     did not know the time
  * @param steadySince the catalog did not change between this version and that one
  */
 public record ChangeDate(long version, long millis, long steadySince) {
   public static final int LEVEL = 18;
 
-  /** How the registry's keys of repositories start. Changes are dated while there is one. */
+  /** How the registry's keys of repositories start. */
   public static final String REPOSITORIES = "repository/";
 
   static final String ENTRY = "change-date";
@@ -35,9 +36,17 @@ public record ChangeDate(long version, long millis, long steadySince) {
     return map.registry().keySet().stream().anyMatch(key -> key.startsWith(REPOSITORIES));
   }
 
-  /** The date, if exactly one change lies between the earlier version and the map. */
+  /** Whether that map's next change is to be dated. */
+  public static boolean isWantedIn(ClusterMap map) {
+    return map.featureLevel() >= LEVEL && (map.registry().containsKey(ENTRY) || hasRepository(map));
+  }
+
+  /**
+   * The date, if it is known and exactly one change lies between the earlier version and the map.
+   */
   public static Optional<ChangeDate> ofOnlyChangeSince(long earlierVersion, ClusterMap map) {
     return in(map)
+        .filter(date -> date.millis != 0)
         .filter(date -> date.steadySince <= earlierVersion && earlierVersion < date.version);
   }
 

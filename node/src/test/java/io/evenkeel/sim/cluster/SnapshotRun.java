@@ -20,6 +20,7 @@ import java.io.File;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,8 +90,12 @@ class SnapshotRun extends SeededRun {
     restore("base", anyState());
     snapshots.reversed().stream().limit(2).forEach(name -> restore(name, begunAt.get(name)));
     cluster.await(client::idle, RECOVERY_LIMIT, () -> "a restore has no reply");
+    var lasting = new HashSet<>(LASTING_ENTRIES);
+    if (risesToNewestLevel()) {
+      lasting.add("change-date");
+    }
     cluster.await(
-        () -> cluster.map().registry().keySet().equals(LASTING_ENTRIES),
+        () -> cluster.map().registry().keySet().equals(lasting),
         RECOVERY_LIMIT,
         () -> "entries are left over or missing: " + cluster.map().registry());
     ok("GET", "/_alias", "").forEachEntry((index, _) -> check(index));
