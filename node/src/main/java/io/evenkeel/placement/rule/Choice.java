@@ -57,9 +57,13 @@ public final class Choice {
     }
     int best = first;
     double least = Double.NaN;
+    float floor = levels.usualFloor[SteeredWords.TOTAL];
+    for (int slot : slots) {
+      floor = Math.min(floor, levels.usualFloor[slot]);
+    }
     for (int i = 0; i < candidates.length; i++) {
       // Worst loads that differ by less than one listing of the rarest tracked word are a tie.
-      if (i != first && worst[i] - worst[first] <= 1 / levels.usualFloor) {
+      if (i != first && worst[i] - worst[first] <= 1 / floor) {
         least = Double.isNaN(least) ? costOfPlacing(levels, candidates[first], slots) : least;
         double cost = costOfPlacing(levels, candidates[i], slots);
         best = cost < least ? i : best;

@@ -65,13 +65,18 @@ final class Levels {
   /** What the levels were last made from, unless that was the reports. */
   private @Nullable Means madeFrom;
 
-  /** The floor of the largest index's words that are not pinned. */
-  float usualFloor;
+  /** The floor of the words of the same index that are not pinned. */
+  final float[] usualFloor;
+
+  /** About how many listings of the word's index a server has. */
+  final float[] listings;
 
   Levels(int size) {
     mean = new float[size];
 
     floor = new float[size];
+    usualFloor = new float[size];
+    listings = new float[size];
     level = new float[size];
     step = new float[size];
     aims = new Aim[size];
@@ -85,7 +90,7 @@ final class Levels {
 
   /** The least mean among the words that are levelled as this one is. */
   float rarestLike(int slot) {
-    return rising.get(slot) ? LEAST_FLOOR : usualFloor;
+    return rising.get(slot) ? LEAST_FLOOR : usualFloor[slot];
   }
 
   /** The most that a server is likely to be allowed. */
@@ -108,7 +113,7 @@ final class Levels {
     }
     madeFrom = watchesAll ? null : told;
     perListing = 1 / Math.max(1, mean[TOTAL]);
-    setUsualFloors(told);
+    measureIndexes(told);
     setFloor(told, told.pinned(), LEAST_FLOOR);
     rising.clear();
     told.rising().stream()
@@ -182,24 +187,35 @@ final class Levels {
     return most;
   }
 
-  /** An index's least tracked mean falls as the index shrinks, before the bank says so. */
-  private void setUsualFloors(Means told) {
+  /**
+   * Each index is levelled by its own size, which goes by its commonest word. Its least tracked
+   * mean falls as it shrinks, before the bank says so.
+   */
+  private void measureIndexes(Means told) {
     long[] words = told.words().hashes();
-    usualFloor = LEAST_FLOOR;
+    float commonestOfAll = 1;
+    usualFloor[TOTAL] = LEAST_FLOOR;
     for (int from = 1, to; from < words.length; from = to) {
       to = SteeredWords.endOfSpace(words, from);
       float now = 1;
       float counted = 1;
+      float commonest = 1;
       for (int slot = from; slot < to; slot++) {
         now += mean[slot];
         counted += told.bySlot()[slot];
+        commonest = Math.max(commonest, mean[slot]);
       }
       float least = Math.min(1, now / counted) * told.floors().trackedFrom(words[from]);
-      float value = Math.max(LEAST_FLOOR, Caps.FLOOR_PART * least);
-      Arrays.fill(floor, from, to, value);
-      usualFloor = Math.max(usualFloor, value);
+      Arrays.fill(usualFloor, from, to, Math.max(LEAST_FLOOR, Caps.FLOOR_PART * least));
+      Arrays.fill(listings, from, to, commonest);
+      usualFloor[TOTAL] = Math.max(usualFloor[TOTAL], usualFloor[from]);
+      commonestOfAll = Math.max(commonestOfAll, commonest);
     }
-    floor[TOTAL] = usualFloor;
+    listings[TOTAL] = commonestOfAll;
+    for (int slot = 0; slot < listings.length; slot++) {
+      listings[slot] = Math.max(1, mean[TOTAL] * (listings[slot] / commonestOfAll));
+    }
+    System.arraycopy(usualFloor, 0, floor, 0, floor.length);
   }
 
   private void setFloor(Means told, Iterable<Long> words, float value) {

@@ -287,7 +287,7 @@ public final class Loads {
 
   /** Whether the writes being taken now have the word far more often than listings do. */
   boolean isBursting(int slot) {
-    return recent.rate(slot) >= CONTENDED_RATE + 2 * levels.mean[slot] * levels.perListing;
+    return recent.rate(slot) >= CONTENDED_RATE + 2 * levels.mean[slot] / levels.listings[slot];
   }
 
   /** Whether the latest changes were all new listings, whose placing levels their words. */
