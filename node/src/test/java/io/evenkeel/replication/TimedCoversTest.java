@@ -98,6 +98,29 @@ class TimedCoversTest extends CoversTest {
   }
 
   @Test
+  @KnownBug(value = "one-of-two-copies-makes-searches-partial", failsAt = "into the edit")
+  void soDoesItsLeaderWheneverTheFollowerFallsSilent() {
+    for (int micros = 0; micros < 8000; micros += 250) {
+      rig = newRig();
+      int leads = rig.leader();
+      int follows = rig.follower(0);
+      String id = rig.putAt(follows, "one");
+      rig.kill(rig.follower(1));
+      rig.run(15);
+      rig.send(rig.op(id, "two"));
+      rig.run(micros / 1e6);
+      rig.server(follows).node().pause();
+      rig.run(1);
+
+      var search = rig.search(leads, id);
+      rig.run(1);
+      assertThat(search.getNow("still waiting"))
+          .as("%d microseconds into the edit", micros)
+          .isIn("one", "two");
+    }
+  }
+
+  @Test
   @Override
   void aCoverThatHearsNobodyRefusesSoonAndAnswersOnceTheirLeasesAreOver() {
     String id = rig.putAt(first, "one");
