@@ -75,8 +75,7 @@ Finer dates from the kernel were not built. They would remove its tick of 4 ms f
 
 ## What is left
 
-- Updates that race for one field get 429s, which `retry_on_conflict` does not prevent. Each router keeps its own in order, but a leader sees only the first of each router's.
-- So do scoped users' `PUT`s of one id: 37 of 84 from four clients, where `be0724e9` refused 1 of 46.
+- Updates that raced for one field got 429s, and so did scoped users' `PUT`s of one id. They now [stand in line](lines-for-an-id.md), but for those of bulks.
 - A late index gets a 429 after a later update, since the leader does not have that update's values to put on top.
 - [A large request at a stalled router](bugs/own-last-write-refuses-a-large-one.md) has wide bounds, and so has [one behind a slow handshake](bugs/racing-puts-on-new-tls-connections.md).
 - After a restart of all members, a late write is refused until a later plain one has come. After a mere change of leader it [is not](bugs/new-leader-refuses-late-writes.md).

@@ -9,8 +9,8 @@ Kind: other promise
 
 **Cause.** A scoped write needs the version that it read, so it lost to each increment. Its next try was then late behind them.
 
-**Fix.** A write that is to start again keeps its place: `ReadTurns` holds its router's later updates of the id, and `IdQueue` those of other routers.
+**Fix.** A write that is to start again keeps its place in [the id's line](../lines-for-an-id.md), and later updates wait for it.
 
 **Test.** `OrderOfArrivalTest.aCounterStarvesNeitherThatNorANoop`.
 
-**Cost.** The counter waits for about two commits. If the retrying client hangs up, the id's updates wait up to 0.5 s.
+**Cost.** The counter waits for about two commits. If the retrying router stalls, the id's updates wait about 1 s.

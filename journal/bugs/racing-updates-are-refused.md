@@ -1,6 +1,6 @@
 # Updates that race for one field get 429s
 
-Status: open
+Status: partly fixed
 Kind: other
 
 **Found by** the developer who measured [the rule of bounds](../order-of-arrival.md).
@@ -9,6 +9,10 @@ Kind: other
 
 **Cause.** An update that loses a race reads the listing again, and by then a later request has written it. It is late, and only a whole write is superseded. `be0724e9` dropped such an update with a 200, which lost writes.
 
-**Left to try.** Have a leader take the waiting updates of one id in the order of their arrival, so that fewer are passed.
+**Fix.** A request [reserves its place](../lines-for-an-id.md) in its router and at its leader before it reads, and later writes of the id wait for it. Nothing more is dropped, and the judge is unchanged.
 
-**Test.** Open: `NeedlessRefusalsTest.anUpdateGoesBeforeALaterOneOfItsField`.
+**What is left.** A bulk's updates take no place while they read, so bulks that race for one field still get 429s. So does an update that is held up for over 10 ms before it takes its place, or whose bounds are wider than that, as on a router that is short of CPU.
+
+**Test.** `RacingUpdatesTest`. Open: its `bulksThatUpdateOneFieldOfTheSameListingsAreNotRefused`, and `NeedlessRefusalsTest.anUpdateGoesBeforeALaterOneOfItsField`.
+
+**Cost.** Two small messages to the leader for each update, and for each write that waits behind another of its id. Racing writes wait for each other, where they were refused.

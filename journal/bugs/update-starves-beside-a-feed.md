@@ -1,6 +1,6 @@
 # An update starves beside another client's writes of its listing
 
-Status: partly fixed
+Status: fixed
 Kind: other
 
 **Found by** a tester of [timed edits](../timed-edits.md), before they were released.
@@ -9,9 +9,11 @@ Kind: other
 
 **Cause.** A get gave the version before an edit that was committed and not due. An edit is in that state for most of its life, so the update's base was stale at each try. A client that reads and writes with `if_seq_no` would starve too.
 
-**Fix.** A get waits for the edit, as it did. It gives the older version only if the leader is silent, or names no due time within 0.2 s. Through another router, 96 of 111 such updates then got a 200 within 0.4 s. The rest are [refused as late](racing-updates-are-refused.md).
+**Fix.** A get waits for the edit, as it did. It gives the older version only if the leader is silent, or names no due time within 0.2 s.
 
-**What is left.** Through the feed's own router, an update that changes nothing still gets a 429 after about 10 s, where `be0724e9` answered at once. Its part waits there behind the feed's next write, so each try meets a newer version.
-That is read from the code, and should date from [judging every outcome](../order-of-arrival.md). The update needs to take its turn among the router's writes of the id before it reads.
+Through the feed's own router, an update that changed nothing still got a 429 after 10 s. Its part waited behind the feed's next write, so each try met a newer version. Updates with retries and scoped users' writes could starve so too, and scripts were refused as late.
+Now every request that reads first [stands in line](../lines-for-an-id.md) among the id's writes, plain ones and bulks included.
 
-**Test.** `TimedEditsTest.aGetWaitsForACommittedEditThatIsSoonDue`, which failed before. Open: `ScriptedUpdatesTest.anUpdateGetsItsTurnAmongItsRoutersWritesOfTheListing`.
+**Test.** `TimedEditsTest.aGetWaitsForACommittedEditThatIsSoonDue`, `ScriptedUpdatesTest.anUpdateGetsItsTurnAmongItsRoutersWritesOfTheListing` and `RacingUpdatesTest.neitherAFeedNorTheUpdatesBesideItAreRefused`. All failed before.
+
+**Cost.** The feed waits for each update's read and commit.

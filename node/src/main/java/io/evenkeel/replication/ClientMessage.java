@@ -11,6 +11,7 @@ import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
 import io.evenkeel.wire.Since;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What routers and servers send each other about listings. */
@@ -150,13 +151,18 @@ public sealed interface ClientMessage extends Message.OfListings {
     WITHDRAWN
   }
 
+  /** Makes a reservation at its id's leader, or ends it. */
+  record Booking(Reservation reservation, boolean ends) {}
+
   /**
-   * One attempt at some parts. With none, it only asks for the server's clock and map version.
+   * One attempt at some parts. With none and no bookings, it only asks for the server's clock and
+   * map version.
    *
    * @param boot the run of the server that may admit them
    * @param expiresNanos the reading of that run's clock after which it may not
    * @param sentNanos the reading of the router's clock from which that was worked out
    * @param mapVersion a map that has the parts' indexes and mappings
+   * @param bookings they take effect before the parts, and get no answer
    */
   record WriteAttempt(
       RequestId attempt,
@@ -164,20 +170,25 @@ public sealed interface ClientMessage extends Message.OfListings {
       long expiresNanos,
       long sentNanos,
       long mapVersion,
-      List<Part> parts)
+      List<Part> parts,
+      @Since(Asked.LEVEL) List<Booking> bookings)
       implements ClientMessage {
+    public WriteAttempt {
+      bookings = Objects.requireNonNullElse(bookings, List.of());
+    }
+
     /** What is needed to decline it. */
     public WriteAttempt withoutWrites() {
-      return with(parts.stream().map(part -> part.carrying(List.of())).toList());
+      return with(parts.stream().map(part -> part.carrying(List.of())).toList(), bookings);
     }
 
     /** What one part needs while it waits, so that it keeps no other in memory. */
     public WriteAttempt withoutParts() {
-      return with(List.of());
+      return with(List.of(), List.of());
     }
 
-    private WriteAttempt with(List<Part> others) {
-      return new WriteAttempt(attempt, boot, expiresNanos, sentNanos, mapVersion, others);
+    private WriteAttempt with(List<Part> others, List<Booking> booked) {
+      return new WriteAttempt(attempt, boot, expiresNanos, sentNanos, mapVersion, others, booked);
     }
 
     /** A reading that the server's clock had reached when this was sent. */
@@ -187,7 +198,7 @@ public sealed interface ClientMessage extends Message.OfListings {
 
     @Override
     public boolean bulky() {
-      return !parts.isEmpty();
+      return !parts.isEmpty() || !bookings.isEmpty();
     }
   }
 

@@ -103,8 +103,12 @@ public record Fields(
     return has(ALL) || Arrays.stream(other.paths).allMatch(this::has);
   }
 
+  boolean onlyAdds() {
+    return family == ADDS;
+  }
+
   private boolean bothAdd(Fields other) {
-    return family == ADDS && other.family == ADDS;
+    return onlyAdds() && other.onlyAdds();
   }
 
   private boolean isSame(Fields other) {

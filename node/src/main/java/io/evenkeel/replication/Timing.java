@@ -87,6 +87,12 @@ public final class Timing {
   /** How long a part that was overtaken keeps its place, unless its router sends it again. */
   public static final long PLACE_KEPT = 500 * MILLI;
 
+  /** How long a request may be first in an id's line before its router loses its places there. */
+  public static final long LONGEST_TURN = SECOND;
+
+  /** How long after it came a request neither waits in a line nor holds one up. */
+  public static final long LONGEST_IN_LINE = 4 * SECOND;
+
   /** Requests that reach their routers within this time count as simultaneous. */
   public static final long WINDOW = 10 * MILLI;
 

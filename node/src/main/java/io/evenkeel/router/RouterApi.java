@@ -25,7 +25,6 @@ import io.evenkeel.rest.cluster.Status;
 import io.evenkeel.rest.cluster.TaskEndpoints;
 import io.evenkeel.rest.document.Export;
 import io.evenkeel.rest.document.ReadEndpoints;
-import io.evenkeel.rest.document.ReadTurns;
 import io.evenkeel.rest.document.WriteEndpoints;
 import io.evenkeel.rest.index.Admin;
 import io.evenkeel.rest.index.Aliases;
@@ -120,7 +119,6 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
     InstantSource agreed = AgreedClock.start(calls, loop, maps, time);
     var meanings = Meanings.follow(maps, loop, host.threads.pool("meanings", 1));
     var indexes = new Indexes(coordination, agreed, meanings);
-    var turns = new ReadTurns();
     var searcher = new Searcher(indexes, searchService, coordination, time, null);
     var refresher = new Refresher(documents, searchService, coordination);
     var tasks =
@@ -165,8 +163,7 @@ public record RouterApi(List<Route> routes, Tasks tasks, Searcher searcher, Traf
                   new Aliases(seen, coordination, documents).routes(),
                   new Analyze(seen).routes(),
                   Lists.map(
-                      new WriteEndpoints(seen, documents, refresher, writes, turns).routes(),
-                      writing),
+                      new WriteEndpoints(seen, documents, refresher, writes).routes(), writing),
                   reads.routes(),
                   new Export(seen, documents, coordination).routes(),
                   new SearchEndpoints(finder, log, recent, reads::lookUp).routes(),

@@ -19,6 +19,11 @@ public record Arrived(long earliestNanos, long latestNanos, long connection) {
     return new Arrived(earliestNanos, latestNanos, 0);
   }
 
+  /** Halfway between the bounds. It proves nothing, but is the best time to sort requests by. */
+  public long middleNanos() {
+    return latestNanos - widthNanos() / 2;
+  }
+
   public long widthNanos() {
     return latestNanos - earliestNanos;
   }

@@ -112,6 +112,7 @@ final class Bulk {
 
   static void send(
       WriteSender sender,
+      Lines lines,
       Convoys convoys,
       List<WriteOp> ops,
       Ranges ranges,
@@ -120,7 +121,10 @@ final class Bulk {
       CompletableFuture<List<WriteResult>> done) {
     var bulk = new Bulk(sender, ops, permit, done);
     slotsByGroup.forEach(
-        (group, slots) -> bulk.sendInTurn(convoys, group, ranges.depth(group), slots));
+        (group, slots) -> {
+          List<WriteOp> own = slots.stream().map(ops::get).toList();
+          lines.send(own, () -> bulk.sendInTurn(convoys, group, ranges.depth(group), slots, own));
+        });
   }
 
   /** Sends writes whose turn has come. */
@@ -145,12 +149,12 @@ final class Bulk {
     return Futures.all(ends);
   }
 
-  private void sendInTurn(Convoys convoys, int group, int depth, List<Integer> slots) {
-    List<WriteOp> own = slots.stream().map(ops::get).toList();
+  /** Completes once those writes have their results. */
+  private CompletableFuture<?> sendInTurn(
+      Convoys convoys, int group, int depth, List<Integer> slots, List<WriteOp> own) {
     var shared = own.size() <= FEW_WRITES ? convoys.take(group, own, permit) : null;
     if (shared != null) {
-      var _ = shared.thenApply(some -> record(slots, some));
-      return;
+      return shared.thenApply(some -> record(slots, some));
     }
     var over = new CompletableFuture<Boolean>();
     convoys
@@ -165,6 +169,7 @@ final class Bulk {
                 over.complete(true);
               }
             });
+    return over;
   }
 
   private void sendNext(Queue queue, List<Integer> slots, int most) {

@@ -56,12 +56,9 @@ final class Convoys {
     return Futures.all(riders.stream().map(Rider::done).toList());
   }
 
-  /** The middle of its bounds. */
   private long cameNanos(WriteOp op) {
     WriteOp.Arrival request = op.arrival();
-    return request == null
-        ? sender.nowNanos()
-        : request.latestNanos() - request.request().widthNanos() / 2;
+    return request == null ? sender.nowNanos() : request.request().middleNanos();
   }
 
   /** A leader judges a part's mapping as a whole. */

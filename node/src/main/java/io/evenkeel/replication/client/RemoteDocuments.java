@@ -13,6 +13,7 @@ import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.DeleteQuery;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Reservation;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.replication.Wanted;
 import io.evenkeel.replication.WriteErrors;
@@ -53,6 +54,7 @@ public final class RemoteDocuments implements DocumentClient {
   private final WriteSender writes;
   private final Turns turns;
   private final Convoys convoys;
+  private final Lines lines;
   private final ReadSender reads;
   private final RefreshSender refreshes;
   private final ListingCache cache = new ListingCache(ListingCache.ROUTER_BYTES);
@@ -81,6 +83,7 @@ public final class RemoteDocuments implements DocumentClient {
     writes = new WriteSender(loop, network, calls, maps);
     turns = new Turns(loop);
     convoys = new Convoys(writes, turns);
+    lines = new Lines(loop, turns, writes::book);
     reads =
         new ReadSender(loops.reads, loops.asker, network, calls, maps, cache, new ReadRoom(memory));
     refreshes = new RefreshSender(loop, calls, maps);
@@ -94,8 +97,19 @@ public final class RemoteDocuments implements DocumentClient {
     }
     var done = new CompletableFuture<List<WriteResult>>();
     Map<Integer, List<Integer>> slots = Bulk.split(ops, map.ranges());
-    loop.execute(() -> Bulk.send(writes, convoys, ops, map.ranges(), slots, permit, done));
+    loop.execute(() -> Bulk.send(writes, lines, convoys, ops, map.ranges(), slots, permit, done));
     return done;
+  }
+
+  @Override
+  public CompletableFuture<?> reserve(Reservation reservation) {
+    return CompletableFuture.supplyAsync(() -> lines.enter(reservation), loop)
+        .thenCompose(turn -> turn);
+  }
+
+  @Override
+  public void release(Reservation reservation) {
+    loop.execute(() -> lines.leave(reservation));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.store.ListingId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,13 +22,11 @@ import java.util.concurrent.CompletableFuture;
  * loop.
  */
 final class Turns {
-  private record Key(long indexId, String id) {}
-
   /** It is over once its own writes and all those that it followed have their results. */
   private static final class Turn {
     final Permit permit;
     final CompletableFuture<?> over;
-    final List<Key> keys = new ArrayList<>();
+    final List<ListingId> keys = new ArrayList<>();
 
     Turn(Permit permit, CompletableFuture<?> over) {
       this.permit = permit;
@@ -36,7 +35,7 @@ final class Turns {
   }
 
   private final Loop loop;
-  private final Map<Key, Turn> lastById = new HashMap<>();
+  private final Map<ListingId, Turn> lastById = new HashMap<>();
   private final Map<Integer, Set<Turn>> openByGroup = new HashMap<>();
 
   Turns(Loop loop) {
@@ -68,6 +67,16 @@ final class Turns {
     return lastTurns(ops).stream().map(turn -> turn.permit).toList();
   }
 
+  boolean isTaken(ListingId id) {
+    return lastById.containsKey(id);
+  }
+
+  /** Completes once the writes to that id so far have their results. */
+  CompletableFuture<?> afterLast(ListingId id) {
+    Turn last = lastById.get(id);
+    return last == null ? CompletableFuture.completedFuture(true) : last.over;
+  }
+
   /** Adds these writes to the last turn that has any of their ids. There must be only one. */
   void join(List<WriteOp> ops) {
     loop.requireInLoop();
@@ -77,7 +86,7 @@ final class Turns {
   private List<Turn> lastTurns(List<WriteOp> ops) {
     var turns = new LinkedHashSet<Turn>();
     for (WriteOp op : ops) {
-      Turn last = lastById.get(new Key(op.indexId(), op.id()));
+      Turn last = lastById.get(new ListingId(op.indexId(), op.id()));
       if (last != null) {
         turns.add(last);
       }
@@ -87,7 +96,7 @@ final class Turns {
 
   private void add(Turn turn, List<WriteOp> ops) {
     for (WriteOp op : ops) {
-      turn.keys.add(new Key(op.indexId(), op.id()));
+      turn.keys.add(new ListingId(op.indexId(), op.id()));
       lastById.put(turn.keys.getLast(), turn);
     }
   }
@@ -107,12 +116,16 @@ final class Turns {
   }
 
   private CompletableFuture<Boolean> inTime(CompletableFuture<?> clear) {
+    return within(Timing.WRITE_DEADLINE, clear);
+  }
+
+  /** Completes when that does, or with false after so long. */
+  CompletableFuture<Boolean> within(long nanos, CompletableFuture<?> clear) {
     if (clear.isDone()) {
       return CompletableFuture.completedFuture(true);
     }
     var result = new CompletableFuture<Boolean>();
-    Loop.Timer timer =
-        loop.schedule(Duration.ofNanos(Timing.WRITE_DEADLINE), () -> result.complete(false));
+    Loop.Timer timer = loop.schedule(Duration.ofNanos(nanos), () -> result.complete(false));
     clear.thenRunAsync(
         () -> {
           timer.cancel();

@@ -6,6 +6,8 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.map.Seal;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.Asked;
+import io.evenkeel.replication.ClientMessage.Booking;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Stage;
@@ -28,6 +30,7 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
+import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,6 +64,7 @@ final class WriteSender {
   private final Windows windows;
   private final Map<RequestId, PendingPart> active = new LinkedHashMap<>();
   private final Set<PendingPart> unsent = new LinkedHashSet<>();
+  private final List<Booking> bookings = new ArrayList<>();
   private final Map<Address, Long> askedNanos = new HashMap<>();
   private long nextNumber;
   private boolean flushDue;
@@ -125,6 +129,14 @@ final class WriteSender {
             null,
             null);
     return send(part, ops.stream().mapToLong(WriteOp::bytes).sum(), permit, history).results;
+  }
+
+  /** Tells the id's leader, once and ahead of any later part. */
+  void book(Booking booking) {
+    if (maps.current().laidOut() && network.level().current() >= Asked.LEVEL) {
+      bookings.add(booking);
+      flushSoon();
+    }
   }
 
   /** What became of a part with no writes. */
@@ -253,7 +265,7 @@ final class WriteSender {
 
   /** Sends after the tasks that are already waiting, so that their parts travel together. */
   private void flushSoon() {
-    if (!flushDue && !unsent.isEmpty()) {
+    if (!flushDue && !(unsent.isEmpty() && bookings.isEmpty())) {
       flushDue = true;
       loop.execute(this::flush);
     }
@@ -262,12 +274,37 @@ final class WriteSender {
   private void flush() {
     flushDue = false;
     ClusterMap map = maps.current();
+    sendBookings(map);
     var byLeader = new TreeMap<Integer, List<PendingPart>>();
     for (PendingPart pending : unsent) {
       int leader = map.group(pending.part.group()).leader();
       byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(pending);
     }
     byLeader.forEach((leader, parts) -> sendTo(map, map.server(leader), parts));
+  }
+
+  private void sendBookings(ClusterMap map) {
+    if (bookings.isEmpty()) {
+      return;
+    }
+    var byLeader = new TreeMap<Integer, List<Booking>>();
+    for (Booking booking : bookings) {
+      int group = map.ranges().groupOf(Hashes.of(booking.reservation().id()));
+      byLeader.computeIfAbsent(map.group(group).leader(), _ -> new ArrayList<>()).add(booking);
+    }
+    bookings.clear();
+    byLeader.forEach((leader, own) -> sendBookings(map, map.server(leader), own));
+  }
+
+  private void sendBookings(ClusterMap map, ServerInfo leader, List<Booking> own) {
+    long now = loop.nowNanos();
+    Long expiry = clocks.before(leader.replica(), now + Timing.ADMISSION);
+    if (expiry != null) {
+      var attempt = new RequestId(router, nextNumber++);
+      network.send(
+          detours.addressOf(leader),
+          new WriteAttempt(attempt, leader.bootId(), expiry, now, map.version(), List.of(), own));
+    }
   }
 
   private void sendTo(ClusterMap map, ServerInfo leader, List<PendingPart> all) {
@@ -301,7 +338,7 @@ final class WriteSender {
       }
       network.send(
           detours.addressOf(leader),
-          new WriteAttempt(attempt, leader.bootId(), expiry, now, map.version(), parts));
+          new WriteAttempt(attempt, leader.bootId(), expiry, now, map.version(), parts, List.of()));
     }
   }
 
@@ -315,7 +352,9 @@ final class WriteSender {
     if (mayAsk(server)) {
       askedNanos.put(server, loop.nowNanos());
       var attempt = new RequestId(router, nextNumber++);
-      network.send(server, new WriteAttempt(attempt, 0, 0, 0, maps.current().version(), List.of()));
+      network.send(
+          server,
+          new WriteAttempt(attempt, 0, 0, 0, maps.current().version(), List.of(), List.of()));
     }
   }
 

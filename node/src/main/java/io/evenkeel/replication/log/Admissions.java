@@ -2,6 +2,7 @@ package io.evenkeel.replication.log;
 
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.Asked;
+import io.evenkeel.replication.ClientMessage.Booking;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Stage;
@@ -22,10 +23,12 @@ import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import io.evenkeel.store.Stamps;
+import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -109,7 +112,7 @@ public final class Admissions {
     boolean remembered =
         attempt.boot() == host.self.bootId()
             && host.now() - attempt.expiresNanos() < Timing.ATTEMPT_MEMORY;
-    if (attempt.parts().isEmpty() || !remembered) {
+    if ((attempt.parts().isEmpty() && attempt.bookings().isEmpty()) || !remembered) {
       reply(from, attempt.attempt(), List.of());
       return;
     }
@@ -117,6 +120,7 @@ public final class Admissions {
       return;
     }
     Sent sending = clocks.date(attempt, host.now());
+    attempt.bookings().forEach(booking -> book(booking, attempt, sending));
     var offers = new ArrayList<Offer>();
     var verdicts = new ArrayList<Verdict>();
     for (Part sent : attempt.parts()) {
@@ -148,6 +152,13 @@ public final class Admissions {
     }
     if (!offers.isEmpty()) {
       begin(offers);
+    }
+  }
+
+  private void book(Booking booking, WriteAttempt attempt, Sent sending) {
+    Leader leader = leaders.apply(host.map.ranges().groupOf(Hashes.of(booking.reservation().id())));
+    if (leader != null) {
+      leader.queue.book(booking, leader.routerOf(attempt, sending));
     }
   }
 
@@ -285,15 +296,16 @@ public final class Admissions {
     } else if (part.isBarrier()) {
       raiseBarrier(leader, part, dates, offer::tell);
     } else {
+      IdQueue.Turn turn = leader.queue.turnOf(offer);
       obstacle =
           log(
               leader,
               offer,
-              new Sequencer(leader, candidates, part, offer.stored, offer.deletes, dates, waiter));
+              new Sequencer(leader, candidates, turn, offer.stored, offer.deletes, dates, waiter));
       host.parts.placer().tried(waiter);
     }
     if (obstacle == Obstacle.OVERTAKEN || obstacle == Obstacle.VAGUE) {
-      leader.queue.keepPlace(part, offer.cameAt, dates.now());
+      leader.queue.keepPlace(offer, dates.now());
     } else if (obstacle != Obstacle.UNEVEN || offer.lackedRoom) {
       leader.queue.givePlaceUp(part);
     }
@@ -323,10 +335,7 @@ public final class Admissions {
           : sequencer.obstacle();
     }
     squeezedIn += offer.lackedRoom || sequencer.lacksRoom() ? 1 : 0;
-    offer.logged(receipt);
-    if (!offer.part.bulk()) {
-      leader.queue.keepPlaces(offer.part, sequencer.retried(), offer.cameAt, leader.clockNanos());
-    }
+    offer.logged(receipt, sequencer.retried());
     return null;
   }
 
@@ -488,6 +497,11 @@ public final class Admissions {
       return dates().asked(requestOf(part)).latest();
     }
 
+    @Override
+    public Reservations.Router router() {
+      return leader.routerOf(attempt, sending);
+    }
+
     Dates dates() {
       return leader.datesOf(attempt, part, sending, cameAt);
     }
@@ -502,13 +516,14 @@ public final class Admissions {
     }
 
     private void rode(Receipt receipt) {
-      logged(receipt);
+      logged(receipt, Set.of());
       leader.queue.dismiss(this);
       leader.queue.givePlaceUp(part);
     }
 
-    void logged(Receipt receipt) {
+    void logged(Receipt receipt, Set<WriteOp.Chain> retried) {
       logged = true;
+      leader.queue.logged(this, receipt, retried);
       leader.lastWrites.note(part.indexId(), leader.clockNanos());
       Waitlist waitlist = waitlists.isEmpty() ? null : waitlists.get(new Lane(part));
       if (waitlist != null) {
@@ -522,7 +537,7 @@ public final class Admissions {
     public void decline(Obstacle obstacle) {
       endJob();
       if (leader.queue.leave(this)) {
-        leader.queue.keepPlace(part, cameAt, leader.clockNanos());
+        leader.queue.keepPlace(this, leader.clockNanos());
         tellDeclined(Obstacle.OVERTAKEN);
       } else if (!logged) {
         boolean queued = obstacle == Obstacle.UNEVEN && part.bulk() && progress() > progressBefore;

@@ -2,11 +2,14 @@ package io.evenkeel.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.replication.ClientMessage.Booking;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Placer;
+import io.evenkeel.replication.Reservation;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.store.ListingId;
+import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,15 +23,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each router its turn at a busy id. A part waits here, at no cost, behind two kinds of part
- * that have one of its ids:
+ * Gives each router its turn at a busy id. A part waits here, at no cost, behind three kinds of
+ * write that have one of its ids:
  *
  * <ul>
  *   <li>One that is <b>claiming</b> room. A claim is for one version, so any other write would void
  *       it.
- *   <li>One that was declined because of a newer write, or has lost a race that its router will run
- *       again, and keeps a <b>place</b> until it is back. That holds up only the parts that came
- *       after its router was told, since only those would overtake it again.
+ *   <li>One that was declined because of a newer write, and keeps a <b>place</b> until it is back.
+ *       That holds up only the parts that came after its router was told, since only those would
+ *       overtake it again.
+ *   <li>One that came first, is still in its router, and has {@link Reservations reserved} the id.
  * </ul>
  *
  * <p>The edits that have waited together are then {@link CoalescedEdits}. A router has one write to
@@ -46,9 +50,17 @@ final class IdQueue {
     /** By when the request of its last write had reached its router. */
     long askedAt();
 
+    Reservations.Router router();
+
     /** Null if it could not be logged just now. */
     CoalescedEdits.@Nullable Rider asRider();
   }
+
+  /**
+   * @param stepsBack whether its writes are all to get conflicts, so that their router starts them
+   *     again in their turn
+   */
+  record Turn(Part part, boolean stepsBack) {}
 
   /** With no ids, it wants them all. */
   private record Want(RequestId request, Set<ListingId> ids) {
@@ -75,39 +87,19 @@ final class IdQueue {
     }
   }
 
-  /**
-   * @param retried the write that it is kept for, or null if it is for the part itself
-   */
-  private record Place(Want want, long cameAt, long toldAt, WriteOp.@Nullable Chain retried) {
-    /** A plain write waits for no retry, since other updates could pass it meanwhile. */
-    boolean holdsUp(Contender contender) {
-      return toldAt < contender.cameAt()
-          && (retried == null || !contender.part().ops().stream().allMatch(WriteOp::isPlain));
-    }
-
-    boolean isTakenBy(Part part, Want other) {
-      return other.replaces(want)
-          && (retried == null
-              || (!other.request.equals(want.request)
-                  && part.ops().stream().map(WriteOp::chain).anyMatch(retried::equals)));
-    }
-  }
+  private record Place(Want want, long cameAt, long toldAt) {}
 
   private record Waiting(Want want, Placer.Waiter waiter) {}
 
+  private final Reservations reservations = new Reservations();
   private final List<Place> places = new ArrayList<>();
   private final Map<Contender, Want> claiming = new LinkedHashMap<>();
   private final Map<Contender, Waiting> waiting = new LinkedHashMap<>();
 
-  /**
-   * When an earlier attempt at this very part was first tried, or else {@code now}. A part that a
-   * retry may wait behind in its router counts as that retry.
-   */
+  /** When an earlier attempt at this very part was first tried, or else {@code now}. */
   long cameAt(Part part, long now) {
     for (Place place : places) {
-      if (place.retried == null
-          ? place.want.request.equals(part.request())
-          : new Want(part).replaces(place.want)) {
+      if (place.want.request.equals(part.request())) {
         return place.cameAt;
       }
     }
@@ -117,12 +109,17 @@ final class IdQueue {
   /** Whether it must wait. If so, that try is woken in its turn. */
   boolean holdsUp(Contender contender, Placer.Waiter waiter) {
     waiting.remove(contender);
-    if ((places.isEmpty() && claiming.isEmpty()) || claiming.containsKey(contender)) {
+    if ((places.isEmpty() && claiming.isEmpty() && reservations.isEmpty())
+        || claiming.containsKey(contender)) {
       return false;
     }
     var want = new Want(contender.part());
+    if (isBehindAReservation(contender)) {
+      givePlaceUp(contender.part()); // Or it would hold up the write that it waits for.
+    }
     boolean held = isHeld(contender, want);
     if (held) {
+      reservations.join(contender.part().ops(), contender.router());
       waiting.put(contender, new Waiting(want, waiter));
     }
     return held;
@@ -131,13 +128,73 @@ final class IdQueue {
   private boolean isHeld(Contender contender, Want want) {
     // A barrier voids no claim, and in a load some part is always claiming.
     return isBehindAPlace(contender, want)
+        || isBehindAReservation(contender)
         || (!contender.part().isBarrier()
             && claiming.values().stream().anyMatch(each -> each.isInTheWayOf(want)));
   }
 
   private boolean isBehindAPlace(Contender contender, Want want) {
     return places.stream()
-        .anyMatch(place -> place.holdsUp(contender) && place.want.isInTheWayOf(want));
+        .anyMatch(place -> place.toldAt < contender.cameAt() && place.want.isInTheWayOf(want));
+  }
+
+  private boolean isBehindAReservation(Contender contender) {
+    return lacksTurn(contender)
+        && !reservations.isInTheWay(contender.part().ops(), contender.router());
+  }
+
+  private boolean lacksTurn(Contender contender) {
+    List<WriteOp> ops = contender.part().ops();
+    return !ops.isEmpty() && reservations.freeAmong(ops.subList(0, 1), contender.router()) == 0;
+  }
+
+  private int freeWritesOf(Contender contender) {
+    return reservations.freeAmong(contender.part().ops(), contender.router());
+  }
+
+  /**
+   * What is to be decided now of a part that is not held up: its writes before the first that is.
+   * If that is its very first, then it cannot wait, and its scripts step back if they can.
+   */
+  Turn turnOf(Contender contender) {
+    Part part = contender.part();
+    List<WriteOp> ops = part.ops();
+    int free = freeWritesOf(contender);
+    int scripts =
+        free > 0
+            ? 0
+            : (int) ops.stream().takeWhile(op -> op.rerun() != null && op.retries()).count();
+    int taken = Math.max(1, free + scripts);
+    if (taken >= ops.size()) {
+      return new Turn(part, scripts > 0);
+    }
+    reservations.join(ops.subList(taken, ops.size()), contender.router());
+    return new Turn(part.carrying(ops.subList(0, taken)), scripts > 0);
+  }
+
+  void book(Booking booking, Reservations.Router router) {
+    if (booking.ends()) {
+      var _ = reservations.remove(booking.reservation(), router.id());
+    } else {
+      reservations.add(booking.reservation(), router);
+    }
+    wake(); // Even a new one can show that a part is in the way.
+  }
+
+  /** Ends the reservations of a part's writes, but for those that its router is to make again. */
+  void logged(Contender contender, Receipt receipt, Set<WriteOp.Chain> retried) {
+    boolean ended = false;
+    for (int at = 0; at < receipt.items().size() && !reservations.isEmpty(); at++) {
+      WriteOp op = contender.part().ops().get(at);
+      if (Reservation.isNeededBy(op)
+          && !receipt.items().get(at).equals(Receipt.Item.DEFERRED)
+          && !(retried.contains(op.chain()) && reservations.isBooked(op, contender.router()))) {
+        ended |= reservations.remove(Reservation.of(op), contender.router().id());
+      }
+    }
+    if (ended) {
+      wake();
+    }
   }
 
   /** Notes that it waits for the answer to a claim, or for something as brief. */
@@ -164,6 +221,7 @@ final class IdQueue {
         .filter(each -> CoalescedEdits.mayRide(each.getKey().part()))
         .filter(each -> each.getValue().want.ids.contains(id))
         .filter(each -> !isBehindAPlace(each.getKey(), each.getValue().want))
+        .filter(each -> freeWritesOf(each.getKey()) == each.getKey().part().ops().size())
         .flatMap(each -> Stream.ofNullable(each.getKey().asRider()))
         .toList();
   }
@@ -173,33 +231,31 @@ final class IdQueue {
   }
 
   /** Keeps a place for a part whose router is told now to send it again. */
-  void keepPlace(Part part, long cameAt, long now) {
+  void keepPlace(Contender contender, long now) {
+    Part part = contender.part();
+    long cameAt = contender.cameAt();
+    if (!part.bulk()) {
+      reservations.join(part.ops(), contender.router());
+    }
     var want = new Want(part);
-    if (places.removeIf(place -> place.retried == null && want.replaces(place.want))) {
+    if (places.removeIf(place -> want.replaces(place.want))) {
       wake();
     }
-    places.add(new Place(want, cameAt, now, null));
-  }
-
-  /** The same for those of a logged part's writes that its router is to make again. */
-  void keepPlaces(Part part, Set<WriteOp.Chain> retried, long cameAt, long now) {
-    for (WriteOp.Chain each : retried) {
-      var want = new Want(part.request(), Set.of(new ListingId(each.indexId(), each.id())));
-      places.add(new Place(want, cameAt, now, each));
-    }
+    places.add(new Place(want, cameAt, now));
   }
 
   void givePlaceUp(Part part) {
     if (!places.isEmpty()) {
       var want = new Want(part);
-      if (places.removeIf(place -> place.isTakenBy(part, want))) {
+      if (places.removeIf(place -> want.replaces(place.want))) {
         wake();
       }
     }
   }
 
   void forgetOld(long now) {
-    if (places.removeIf(place -> now - place.toldAt > Timing.PLACE_KEPT)) {
+    boolean dropped = reservations.forgetOld(now);
+    if (places.removeIf(place -> now - place.toldAt > Timing.PLACE_KEPT) || dropped) {
       wake();
     }
   }
@@ -208,6 +264,11 @@ final class IdQueue {
   private void wake() {
     if (waiting.isEmpty()) {
       return;
+    }
+    for (var each : waiting.entrySet()) {
+      if (!places.isEmpty() && isBehindAReservation(each.getKey())) {
+        places.removeIf(place -> each.getValue().want.replaces(place.want));
+      }
     }
     var free =
         new ArrayList<>(

@@ -196,6 +196,9 @@ public final class Leader implements Leading {
    * Whether a follower has yet to release an entry or answer a roll call, or moves are under way.
    */
   public boolean busy() {
+    if (queue.hasWaiting()) {
+      return true;
+    }
     for (FollowerLink link : needed) {
       if (link.released < log.last().position()
           || link.answeredCall < rollCalls
@@ -292,6 +295,11 @@ public final class Leader implements Leading {
     host.loop.requireInLoop();
     rollCalls++;
     links.values().forEach(link -> link.call(rollCalls));
+  }
+
+  Reservations.Router routerOf(WriteAttempt attempt, RouterClocks.Sent sent) {
+    return new Reservations.Router(
+        attempt.attempt().router(), groupTime(sent.latestNanos()) - attempt.sentNanos());
   }
 
   Dates datesOf(WriteAttempt attempt, Part part, RouterClocks.Sent sent, long cameAt) {

@@ -59,6 +59,7 @@ final class Sequencer {
   private final Leader leader;
   private final int[] candidates;
   private final Part part;
+  private final boolean stepsBack;
   private final StoredVersions versions;
   private final ArrivalOrder order;
   private final Dates dates;
@@ -88,7 +89,7 @@ final class Sequencer {
   Sequencer(
       Leader leader,
       int[] candidates,
-      Part part,
+      IdQueue.Turn turn,
       StoredVersions versions,
       LaterDeletes deletes,
       Dates dates,
@@ -96,7 +97,8 @@ final class Sequencer {
     this.versions = versions;
     order = new ArrivalOrder(dates, deletes);
     this.waiter = waiter;
-    this.part = part;
+    part = turn.part();
+    stepsBack = turn.stepsBack();
     this.dates = dates;
     member = leader.member;
     this.leader = leader;
@@ -230,7 +232,7 @@ final class Sequencer {
       obstacle = Obstacle.OVERTAKEN;
       return null;
     }
-    if (!op.onlyAsks() && !Versions.allow(op, before)) {
+    if (stepsBack || (!op.onlyAsks() && !Versions.allow(op, before))) {
       return conflict(op, before);
     }
     Footprint footprint = leader.footprintOf(id, before);

@@ -13,6 +13,7 @@ import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Fields;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Rerun;
+import io.evenkeel.replication.Reservation;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
@@ -223,10 +224,26 @@ final class PendingAction {
         : action.retries();
   }
 
-  /** Whether later writes of its id should wait for it, since it would start again after each. */
+  /** Whether later writes of its id should wait for it, since they would make it late. */
   boolean needsATurn() {
-    return lostRaces + newBases > 0
-        || (!scripted && (isUpdate() ? action.retries() > 0 : readsFirst()));
+    return readsFirst() && !(action.condition() instanceof Condition.External);
+  }
+
+  boolean keepsLosing() {
+    return lostRaces + newBases > 1;
+  }
+
+  /** See {@link Reservation#family}. Equal scripts commute, and their leader runs them again. */
+  long family() {
+    if (!scripted || !mayRerun() || keepsLosing()) {
+      return Reservation.ALONE;
+    }
+    return onlyAdds ? Reservation.ADDING : hashOfBody();
+  }
+
+  private long hashOfBody() {
+    byte[] body = action.body().toArray();
+    return Hashes.of(body, 0, body.length);
   }
 
   /** Takes the listing as it has been read from that index. */
@@ -262,9 +279,8 @@ final class PendingAction {
       return;
     }
 
-    byte[] body = action.body().toArray();
     String context = action.options() + (fenced == null ? "" : fenced.fence().scope().user());
-    Fields own = Fields.of(keys, adds, Hashes.of(body, 0, body.length) ^ Hashes.of(context));
+    Fields own = Fields.of(keys, adds, hashOfBody() ^ Hashes.of(context));
     fields = fenced == null ? own : own.guardedBy(fenced.fence().filtersOn());
   }
 

@@ -33,15 +33,9 @@ public final class WriteEndpoints {
   private final DocumentClient documents;
   private final Refresher refresher;
   private final Traffic traffic;
-  private final ReadTurns turns;
 
   public WriteEndpoints(
-      Indexes indexes,
-      DocumentClient documents,
-      Refresher refresher,
-      Traffic traffic,
-      ReadTurns turns) {
-    this.turns = turns;
+      Indexes indexes, DocumentClient documents, Refresher refresher, Traffic traffic) {
     this.indexes = indexes;
     this.documents = documents;
     this.refresher = refresher;
@@ -118,10 +112,7 @@ public final class WriteEndpoints {
     }
     var arrived = WriteOp.Arrival.of(request.arrived(), true);
     var writer = new Writer(indexes, documents, null, request.permit(), arrived, request.memory());
-    List<ActionResult> outcomes =
-        actions.size() == 1
-            ? List.of(writer.applyInTurn(actions.getFirst(), shown, turns))
-            : writer.apply(actions, shown);
+    List<ActionResult> outcomes = writer.apply(actions, shown);
     for (ActionResult outcome : outcomes) {
       if (outcome instanceof ActionResult.Failed failed) {
         request.audit().noted(failed.error());

@@ -5,6 +5,7 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Reservation;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
@@ -40,6 +41,9 @@ final class Writer {
 
   private static final int MOST_FRUITLESS_PASSES = 40;
 
+  /** Each takes a commit or two. */
+  private static final int MOST_LINED_UP = 8;
+
   private final Indexes indexes;
   private final DocumentClient documents;
   private final @Nullable OpenIndex only;
@@ -67,10 +71,8 @@ final class Writer {
   /** By id, the date that its write carries. */
   private Function<String, WriteOp.Arrival> dates;
 
-  /** Null unless it has a single action, which takes its turn among the router's others. */
-  private @Nullable ReadTurns turns;
-
-  private @Nullable Runnable endOfTurn;
+  /** That of the job that it is attempting, if that goes alone. */
+  private @Nullable Reservation reserved;
 
   /** Takes the one index to write to, or null to find or create each action's by name. */
   Writer(
@@ -96,18 +98,6 @@ final class Writer {
   Writer startedAt(Function<String, Stamps> startById) {
     dates = id -> arrival.startedAt(startById.apply(id));
     return this;
-  }
-
-  /** Returns the outcome of a request's only action. */
-  ActionResult applyInTurn(Action action, @Nullable SourceFilter shown, ReadTurns routers) {
-    turns = routers;
-    try {
-      return apply(List.of(action), shown).getFirst();
-    } finally {
-      if (endOfTurn != null) {
-        endOfTurn.run();
-      }
-    }
   }
 
   /** Returns one outcome per action, in order. */
@@ -238,16 +228,29 @@ final class Writer {
       for (List<PendingAction> round : rounds(jobs)) {
         for (List<PendingAction> open = stillOpen(round); !open.isEmpty(); open = stillOpen(open)) {
           OpenIndex index = stillMeant(open);
-          // Those that went together and have lost their races go on one by one.
-          if (index == null || !attempt(index, rounds(open).getFirst())) {
+          if (index == null || !attempt(index, nextAmong(open))) {
             return false;
+          } else if (!open.getFirst().isOpen()) {
+            endTurn();
           }
         }
       }
     } catch (RuntimeException e) {
       fail(jobs, e);
+    } finally {
+      endTurn();
     }
     return true;
+  }
+
+  /**
+   * Those of one id that went together and have lost their races go on one by one. So do a few that
+   * keep losing, since only a job that goes alone can stand in line.
+   */
+  private static List<PendingAction> nextAmong(List<PendingAction> open) {
+    return open.size() <= MOST_LINED_UP && open.getFirst().keepsLosing()
+        ? open.subList(0, 1)
+        : rounds(open).getFirst();
   }
 
   /** Takes a step that changes or confirms the map, unless an earlier one found no answer. */
@@ -321,7 +324,7 @@ final class Writer {
 
   /** Takes on the first of the jobs, or all. Returns false if it has met a change to the index. */
   private boolean attempt(OpenIndex index, List<PendingAction> jobs) {
-    awaitTurn(index, jobs.getFirst());
+    awaitTurn(index, jobs);
     downGroups.refuse(jobs);
     // Before an update is judged by a listing that lacks the failed write.
     setbacks.holdBack(slice);
@@ -359,13 +362,18 @@ final class Writer {
     }
   }
 
-  private void awaitTurn(OpenIndex index, PendingAction job) {
-    if (turns == null || endOfTurn != null) {
-      return;
-    } else if (job.needsATurn()) {
-      endOfTurn = turns.take(index.id(), job.action().id());
-    } else if (job.readsFirst()) {
-      turns.await(index.id(), job.action().id());
+  private void awaitTurn(OpenIndex index, List<PendingAction> jobs) {
+    PendingAction job = jobs.getFirst();
+    if (arrival.yields() && jobs.size() == 1 && job.needsATurn()) {
+      reserved = new Reservation(index.id(), job.action().id(), arrival.request(), job.family());
+      documents.reserve(reserved).join();
+    }
+  }
+
+  private void endTurn() {
+    if (reserved != null) {
+      documents.release(reserved);
+      reserved = null;
     }
   }
 

@@ -340,6 +340,7 @@ final class PlayedCluster {
         yield starts();
       }
       case "refreshAll" -> unrefreshed;
+      case "reserve", "release" -> true;
       default -> ((List<?>) arguments[1]).stream().map(id -> reads.apply((String) id)).toList();
     };
   }

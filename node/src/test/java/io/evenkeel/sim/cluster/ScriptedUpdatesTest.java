@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +59,6 @@ class ScriptedUpdatesTest {
   }
 
   @Test
-  @KnownBug(value = "update-starves-beside-a-feed", failsAt = "the update's status")
   void anUpdateGetsItsTurnAmongItsRoutersWritesOfTheListing() {
     play(
         () -> {

@@ -1,0 +1,188 @@
+package io.evenkeel.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Caller;
+import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.testing.KnownBug;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes that race for one listing through three routers take their turns, and none is refused. */
+class RacingUpdatesTest {
+  private static final String PUT = "PUT /ads/_doc/1 {'owner': 'acme', 'n': #, 'code': 'c#'}";
+  private static final String SET = "POST /ads/_update/1?retry_on_conflict=3 {'doc': {'n': #}}";
+  private static final String NOOP = "POST /ads/_update/1 {'doc': {'owner': 'acme'}}";
+  private static final String CLICK = "POST /ads/_update/1 {'script': 'ctx._source.n += 1'}";
+  private static final String SCRIPT = "POST /ads/_update/1 {'script': 'ctx._source.n = #'}";
+  private static final String BULK =
+      "POST /ads/_bulk {'index': {'_id': '1'}}\n{'owner': 'acme', 'n': #}\n{'index': {'_id': '2'}}\n{'n': 0}\n";
+
+  private static final int BURSTS = 12;
+  private static final int BURST = 8;
+
+  /** Requests that came this far apart are never simultaneous. */
+  private static final long APART_NANOS = Duration.ofMillis(20).toNanos();
+
+  private record Sent(long nanos, Supplier<Answer> answer) {}
+
+  private BackupScript run;
+
+  @ParameterizedTest
+  @ValueSource(strings = {SET, SCRIPT})
+  void updatesOfOneFieldAreAppliedInTheOrderOfArrival(String update) {
+    play(() -> assertAppliedInOrder(race(Caller.LOCAL, () -> update)));
+  }
+
+  @Test
+  void soAreAScopedUsersPuts() {
+    play(
+        () ->
+            assertAppliedInOrder(
+                race(
+                    TwoEmployers.user("{'term': {'owner': 'acme'}}", List.of(), "ads"),
+                    () -> PUT)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SET, NOOP, CLICK, SCRIPT})
+  void neitherAFeedNorTheUpdatesBesideItAreRefused(String update) {
+    play(
+        () -> {
+          for (String feed : List.of(PUT, BULK)) {
+            var random = new Random(1);
+            assertAcknowledged(race(Caller.LOCAL, () -> random.nextBoolean() ? feed : update));
+          }
+        });
+  }
+
+  @Test
+  void anUpdateThatNeverComesHoldsUpItsLineOnlyForATurn() {
+    play(
+        () -> {
+          run.world.filter((_, _, message) -> bringsAnUpdate(message));
+          Supplier<Answer> stuck = run.send(1, Caller.LOCAL, SET.replace("#", "1"));
+          run.world.runFor(Duration.ofMillis(50));
+          long start = run.world.nowNanos();
+          run.ok(Caller.LOCAL, PUT.replace("#", "2"));
+
+          assertThat(Duration.ofNanos(run.world.nowNanos() - start))
+              .as("simulated time")
+              .isBetween(Duration.ofMillis(900), Duration.ofMillis(1500));
+          run.world.filter((_, _, _) -> false);
+          assertThat(stuck.get().status()).isEqualTo(429);
+          assertThat(run.ok(Caller.LOCAL, "GET /ads/_source/1").path("n").asInt()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void aBulksUpdatesAreNotStarvedByCounters() {
+    play(
+        () -> {
+          String update =
+              "{'update': {'_id': '%d', 'retry_on_conflict': 4}}\n{'doc': {'code': 'new'}}\n";
+          Supplier<Answer> bulk = null;
+          for (int n = 0; n < 300; n++) {
+            run.send(n % 3, Caller.LOCAL, CLICK.replace("/1", "/" + (1 + n % 2)));
+            run.world.runFor(Duration.ofMillis(2));
+            if (n == 10) {
+              bulk =
+                  run.send(
+                      0,
+                      Caller.LOCAL,
+                      "POST /ads/_bulk " + update.formatted(1) + update.formatted(2));
+            }
+          }
+
+          assertThat(requireNonNull(bulk).get().json().findValuesAsText("status"))
+              .containsExactly("200", "200");
+        });
+  }
+
+  @Test
+  @KnownBug(value = "racing-updates-are-refused", failsAt = "the items' statuses")
+  void bulksThatUpdateOneFieldOfTheSameListingsAreNotRefused() {
+    String update = "{'update': {'_id': '%d', 'retry_on_conflict': 50}}\n{'doc': {'n': #}}\n";
+    String bulk = "POST /ads/_bulk " + update.formatted(1) + update.formatted(2);
+    play(
+        () ->
+            assertThat(race(Caller.LOCAL, () -> bulk))
+                .flatExtracting(each -> each.answer.get().json().findValuesAsText("status"))
+                .as("the items' statuses")
+                .containsOnly("200"));
+  }
+
+  private static boolean bringsAnUpdate(Message message) {
+    return message instanceof WriteAttempt attempt
+        && attempt.parts().stream()
+            .flatMap(part -> part.ops().stream())
+            .anyMatch(op -> op.fields() != null);
+  }
+
+  /** Sends bursts of requests, each with its number for a #, and waits for the replies to each. */
+  private List<Sent> race(Caller caller, Supplier<String> requests) {
+    var random = new Random(0);
+    var sent = new ArrayList<Sent>();
+    for (int n = 1; n <= BURSTS * BURST; n++) {
+      String request = requests.get().replace("#", String.valueOf(n));
+      sent.add(new Sent(run.world.nowNanos(), run.send(random.nextInt(3), caller, request)));
+      run.world.runFor(Duration.ofNanos(random.nextInt(12_000_000)));
+      if (n % BURST == 0) {
+        assertThat(sent).allSatisfy(each -> assertThat(each.answer.get()).isNotNull());
+      }
+    }
+    return sent;
+  }
+
+  private static void assertAcknowledged(List<Sent> sent) {
+    assertThat(sent)
+        .extracting(each -> each.answer.get())
+        .allSatisfy(
+            answer -> {
+              assertThat(answer.status()).as("%s", answer).isEqualTo(200);
+              assertThat(answer.json().path("errors").asBoolean()).as("%s", answer).isFalse();
+            });
+  }
+
+  private void assertAppliedInOrder(List<Sent> sent) {
+    assertAcknowledged(sent);
+    List<Long> versions =
+        sent.stream().map(each -> each.answer.get().json().path("_version").asLong()).toList();
+    assertThat(versions).doesNotHaveDuplicates();
+    for (int later = 0; later < sent.size(); later++) {
+      for (int at = 0; sent.get(later).nanos - sent.get(at).nanos > APART_NANOS; at++) {
+        assertThat(versions.get(at)).isLessThan(versions.get(later));
+      }
+    }
+    JsonNode stored = run.ok(Caller.LOCAL, "GET /ads/_doc/1");
+    assertThat(stored.at("/_source/n").asInt())
+        .isEqualTo(versions.indexOf(stored.path("_version").asLong()) + 1);
+  }
+
+  private void play(Runnable events) {
+    new BackupScript(
+            _ -> new SimCluster.Shape(3, 3, 1, 3, 3, 3),
+            started -> {
+              run = started;
+              run.ok(
+                  Caller.LOCAL,
+                  "PUT /ads {'mappings': {'properties': {'n': {'type': 'long'}, 'owner': {'type': 'keyword'}, 'code': {'type': 'keyword'}}}}");
+              for (int router = 0; router < 3; router++) {
+                assertThat(run.send(router, Caller.LOCAL, BULK.replace("#", "0")).get().status())
+                    .isEqualTo(200);
+              }
+              events.run();
+            })
+        .run();
+  }
+}
