@@ -191,7 +191,9 @@ public record SearchParser(
             return null;
           }
           SearchRequest page = template.request();
-          var basis = new ScoreBasis(context.newestField(), context.weighsTerms(), 0);
+          var basis =
+              new ScoreBasis(
+                  context.newestField(), context.weighsTerms(), 0, context.hasRespelled());
           return new Read(
               page.withQuery(forHits(query, page.plan().scored()), null, basis), context);
         });

@@ -144,7 +144,8 @@ record SearchQuery(
         ofFacets,
         counted,
         postFilterJson == null ? null : postFilter,
-        new ScoreBasis(context.newestField(), context.weighsTerms(), period.get()));
+        new ScoreBasis(
+            context.newestField(), context.weighsTerms(), period.get(), context.hasRespelled()));
   }
 
   /** Slices by id are as good as those by any field, and no edit moves a listing between them. */

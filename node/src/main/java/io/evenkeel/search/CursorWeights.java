@@ -101,8 +101,7 @@ public final class CursorWeights {
    */
   private static long shift(Scoring scoring) {
     int changes = Schema.parse(scoring.index.definition()).searchAnalyzerChanges();
-    return Statistics.VERSION_STRIDE
-        * (scoring.basis.period() + changes + scoring.basis.newestField());
+    return Statistics.VERSION_STRIDE * (scoring.basis.period() + changes + scoring.basis.reading());
   }
 
   /**
@@ -122,7 +121,7 @@ public final class CursorWeights {
               each.index.id(),
               schema.edition(),
               schema.searchAnalyzerChanges(),
-              each.basis.newestField(),
+              each.basis.reading(),
               each.basis.period(),
               each.basis.weighsTerms() ? used.get(i).digest() : 0L));
     }
@@ -171,7 +170,7 @@ public final class CursorWeights {
    * It throws if the plan's cursor has another.
    */
   static int unweighedMark(List<Scoring> indexes, Plan plan) {
-    String fields = indexes.stream().map(each -> each.basis.newestField()).toList().toString();
+    String fields = indexes.stream().map(each -> each.basis.reading()).toList().toString();
     int mark = timed(1 + Math.floorMod(Hashes.of(fields) + period(indexes), MARKS), indexes);
     int wanted = wanted(indexes, plan);
     if (wanted != 0 && wanted != mark) {

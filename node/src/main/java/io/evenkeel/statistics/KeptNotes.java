@@ -178,15 +178,12 @@ public final class KeptNotes {
    *     another kind that was no older has had to make room
    */
   public CompletableFuture<Outcome> rememberUnder(
-      OptionalLong token, String name, long sinceMillis, byte[] note) {
+      long token, String name, long sinceMillis, byte[] note) {
     String key = NoteFile.key(LASTING + name, sinceMillis);
     return remember(
         key,
         note,
-        keeper ->
-            token.isEmpty()
-                ? ask(keeper, key)
-                : calls.call(keeper.address(), new Recall(token.getAsLong(), key, note), TIMEOUT),
+        keeper -> calls.call(keeper.address(), new Recall(token, key, note), TIMEOUT),
         false);
   }
 

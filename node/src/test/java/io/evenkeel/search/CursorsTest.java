@@ -189,6 +189,16 @@ class CursorsTest {
         .isEqualTo(9000 - Statistics.VERSION_STRIDE);
   }
 
+  @Test
+  void soDoesARespelledWord() {
+    var respelled = new CursorWeights.Scoring(INDEX, new ScoreBasis(0, true, 0, true));
+
+    assertThat(
+            CursorWeights.versionOf(
+                respelled, CursorWeights.mark(scoring(INDEX.definition()), 9000)))
+        .isEqualTo(9000 - Statistics.VERSION_STRIDE);
+  }
+
   @ParameterizedTest
   @ValueSource(floats = {SCORE, 1, 2, -1, Float.MIN_VALUE, Float.MIN_NORMAL, Float.MAX_VALUE, 0})
   void aMarkNamesItsVersionAndLeavesItsScore(float score) {

@@ -26,7 +26,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -287,7 +286,7 @@ class KeepersTest {
   void aNoteUnderATokenIsHandedOnOrIsKnownToBeLost(boolean oneByOne) {
     raiseTheLevel();
     KeptNotes notes = newRoutersNotes();
-    OptionalLong token = awaited(notes.token());
+    long token = awaited(notes.token()).orElseThrow();
     assertThat(awaited(notes.rememberUnder(token, "key", 0, NOTE)))
         .isEqualTo(KeptNotes.Outcome.KEPT);
     for (int keeper = 0; keeper < 3; keeper++) {

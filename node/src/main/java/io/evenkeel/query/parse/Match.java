@@ -171,6 +171,7 @@ final class Match {
     if (last == null) {
       return begun.apply(plain);
     }
+    context.noteRespelling();
     Node asTyped =
         begun.apply(new TextLeaves(context, field.path(), fuzziness, boost, last::undone));
     Node whole = built(field, plain, isPhrase() ? Kind.PHRASE : Kind.WORDS);

@@ -52,6 +52,7 @@ public final class ParseContext {
   private boolean filtersByScore;
   private int clauses;
   private int newestField;
+  private boolean respelled;
 
   public ParseContext(
       String index,
@@ -194,6 +195,15 @@ public final class ParseContext {
   /** The fields that are read so far have no part in any score. */
   public void forgetFields() {
     newestField = 0;
+  }
+
+  void noteRespelling() {
+    respelled = true;
+  }
+
+  /** Whether a word that is read so far has a {@link Respelling}. */
+  public boolean hasRespelled() {
+    return respelled;
   }
 
   /** The mapping version that added the newest of the fields that are read so far. */

@@ -3,6 +3,7 @@ package io.evenkeel.rest.search;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.KeptNotes;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
@@ -51,7 +52,14 @@ record PagesByFrom(
   }
 
   private void requireOnly(byte[] kind) {
-    switch (notes.rememberUnder(token, key, startMillis, kind).join()) {
+    if (token.isEmpty()) {
+      // A router of release 0.3.0 may give other pages, and neither reads nor leaves a note.
+      if (Arrays.equals(kind, FILLED)) {
+        throw refusal(LEFT);
+      }
+      return;
+    }
+    switch (notes.rememberUnder(token.getAsLong(), key, startMillis, kind).join()) {
       case KEPT -> {}
       case KEY_TAKEN -> throw refusal(LEFT);
       case NO_KEEPER ->

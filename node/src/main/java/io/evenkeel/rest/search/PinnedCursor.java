@@ -9,11 +9,13 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Rollbacks;
 import io.evenkeel.pinned.Views;
 import io.evenkeel.query.Extras;
+import io.evenkeel.query.ScoreBasis;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.parse.SortField;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.PinnedView;
 import io.evenkeel.query.result.Hit;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
@@ -39,6 +41,7 @@ record PinnedCursor(
     ViewUser user,
     Permit client) {
   private static final String ACCEPTED = "accepted";
+  private static final String LEVEL = "level";
 
   /** The id of the view that a place is in, if it names one. */
   static OptionalLong viewOf(JsonNode place) {
@@ -51,6 +54,10 @@ record PinnedCursor(
   }
 
   SearchResult first() {
+    if (map().featureLevel() < ScoreBasis.RESPELLING_LEVEL && matches.check().basis().respells()) {
+      throw ApiException.blocked(
+          "a router of the release before would read the last word of this scroll's search otherwise. Finish the upgrade");
+    }
     noteHistory(map(), state);
     Views.Opened<SearchResult> opened =
         views()
@@ -72,6 +79,7 @@ record PinnedCursor(
       return matches.page(null, weights, each -> each.withPlan(each.plan().within(Node.NONE)));
     }
     requireSameHistory(map(), state);
+    requireSameReading(matches, state);
     PinnedView view = user.using(read(state, keeper, state.path("turn").asLong(), keepMillis()));
     SearchResult page = views().search(() -> search(view), client);
     if (!pass(page) && user.controls(view.id())) {
@@ -82,7 +90,16 @@ record PinnedCursor(
 
   /** Call it before the place's view is opened. */
   static void noteHistory(ClusterMap map, ObjectNode place) {
-    place.put(ACCEPTED, Rollbacks.acceptedMillis(map));
+    place.put(ACCEPTED, Rollbacks.acceptedMillis(map)).put(LEVEL, map.featureLevel());
+  }
+
+  /** Throws a 404 if a router of an earlier release may have given a page in another order. */
+  static void requireSameReading(MatchPages matches, JsonNode place) {
+    if (place.path(LEVEL).asInt() < ScoreBasis.RESPELLING_LEVEL
+        && matches.check().basis().respells()) {
+      throw CursorWeights.lost(
+          "this scroll or point in time began before the end of an upgrade that changes how the last word of its search is read");
+    }
   }
 
   /** A group that has lost writes uses their sequence numbers again, for other writes. */

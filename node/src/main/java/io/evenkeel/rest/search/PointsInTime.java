@@ -148,6 +148,7 @@ public record PointsInTime(Searcher searcher) {
         Math.clamp(
             place.path("keep").asLong(), asked.toMillis(), Views.LONGEST_KEEP_ALIVE.toMillis());
     PinnedCursor.requireSameHistory(searcher.coordination().map(), place);
+    PinnedCursor.requireSameReading(matches, place);
     PinnedView view =
         new ViewUser(request.caller())
             .using(PinnedCursor.read(place, scrolls().ids(), TURN, keepMillis));
