@@ -3,12 +3,14 @@ package io.evenkeel.rest.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.Wait;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.local.LocalCluster;
 import io.evenkeel.tools.local.NodeFolder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,7 +47,17 @@ class CopiedClusterIT {
         Files.move(node.data(), node.dir().resolve("drill"));
         Files.move(aside(node), node.data());
       }
-      nodes.up();
+      nodes.startAll(); // It is green for a few seconds at most, until it has read the log.
+      assertThat(
+              Wait.until(
+                  Duration.ofMinutes(3),
+                  () ->
+                      api.send("GET", "/_cluster/health", "")
+                          .json()
+                          .toString()
+                          .contains("lack writes that it shipped")))
+          .as("health names the drill's writes")
+          .isTrue();
 
       for (String until : new String[] {moment, "latest"}) {
         Launcher.Outcome refused = restore(cluster, "--as", "then", "--until", until);
