@@ -29,3 +29,10 @@ Solr's `<str name="title">` loads by the general rule, as the lists `str` and `s
 ## Checked against 0.3.0
 
 Twenty-six feeds were loaded by 0.3.0, and then twice by this code with the same command: RSS, RDF, Atom, both databases' exports, and those of the bugs above. Every id and field stayed. Only garbled signs and escaped CDATA changed, to the right text.
+
+Each command then loaded XML into a new index of the same three servers, in turns, after one warm-up each. All shared four cores of a busy machine. No difference shows.
+
+| Listings | 0.3.0 | Now |
+|---|---|---|
+| 100, of 188 kB | 2.9, 2.8, 2.5 s | 3.3, 2.6, 2.3 s |
+| 20,000, of 38 MB | 19.9, 19.2, 19.4 s | 19.7, 20.4, 17.4 s |
