@@ -36,3 +36,29 @@ Fields that no template takes still get the type that all the file's values fit.
 A cell whose reading changed carries its former one. Ids from content hash that, so they do not change. A stated id keeps its former spelling where the index has the listing under it.
 
 At first that needed only the id to be found. But 0.3.0 read `2026-0017` as `17`, which another feed may own. Now most such rows must resemble their listings, or `load` stops.
+
+## Measured
+
+2,400 random tables of awkward values, written six ways and read with no option, gave these results. "Wrong" counts files with no reported row.
+
+| Written as | 0.3.0: right, asks, reports rows, wrong | Now |
+|---|---|---|
+| CSV, with commas or semicolons | 800, 0, 0, 0 | The same |
+| CSV with tabs | 334, 66, 0, 0 | The same |
+| PostgreSQL's dump | 250, 148, 0, 2 | 318, 82, 0, 0 |
+| MySQL's dump | 218, 148, 34, 0 | 332, 68, 0, 0 |
+| Tabs, with neither quotes nor escapes | 248, 147, 1, 4 | The same |
+
+The last four have a value such as `"27"` and no sign that quotes are text. Such a file is byte for byte a CSV with tabs.
+
+Eight feeds were loaded by 0.3.0, and again by this build before and after the cluster's upgrade: workbooks and dumps with and without ids, and New York City's postings. Each kept its ids and its mapping. One dump with enclosed cells needed `--quotes` once.
+
+Loading those postings as CSV into three servers takes as long as before. The builds ran in turn, on four cores of a busy machine.
+
+| Listings | 0.3.0 | Now |
+|---|---|---|
+| 100 | 4.1, 3.0, 2.9 s | 3.4, 2.9, 2.9 s |
+| 20,000, in 111 MB | 26.3, 22.4, 22.6 s | 25.6, 22.6, 25.2 s |
+| The same with `--dry-run` | 5.8, 5.8, 6.7 s | 5.3, 6.2, 5.8 s |
+
+The package did not shrink. The three dialect classes had 254 lines, and the two that replace them have about 350.
