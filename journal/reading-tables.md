@@ -35,7 +35,7 @@ Fields that no template takes still get the type that all the file's values fit.
 
 A cell whose reading changed carries its former one. Ids from content hash that, so they do not change. A stated id keeps its former spelling where the index has the listing under it.
 
-At first that needed only the id to be found. But 0.3.0 read `2026-0017` as `17`, which another feed may own. Now most such rows must resemble their listings, or `load` stops.
+At first that needed only the id to be found. But 0.3.0 read `2026-0017` as `17`, which another feed may own. The next rule, that half of the texts be the same, let one employer's new jobs replace its old ones: a tester found that company and city were enough. Now most such rows must equal their listings in every field, or `load` stops. `LoadUnderRulesIT.anIdsFormerSpellingTakesNoOtherListingsPlace`.
 
 ## Measured
 

@@ -223,7 +223,7 @@ final class JsonRows {
       throw new CommandException(
           "Line " + line + " is a _bulk action; send this file to /INDEX/_bulk instead.");
     }
-    Dialects.makePlain(fields, !ExportFormat.isLiteral(fields));
+    JsonExtensions.makePlain(fields, !ExportFormat.isLiteral(fields));
     FileRow exported = ExportFormat.read(line, fields, text);
     return exported != null ? exported : new FileRow.Listing(line, fields, fields.remove("_id"));
   }

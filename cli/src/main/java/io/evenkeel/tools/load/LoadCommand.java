@@ -267,14 +267,14 @@ public final class LoadCommand implements Callable<Integer> {
       record = new FeedRecord(defined); // They are another index's listings, and no feed.
     }
     chooseIds(survey, existing);
-    if (found != null && survey.isRespelled(idPath)) {
-      respelledIds = RespelledIds.find(file, ids(), target, append);
-    }
     FieldPlan plan = plan(survey, defined.path("mappings"), target::templated);
     Map<String, String> idTypes = plan.idTypes(record.idTypes());
     Loaders loaders = loaders(survey, plan, idTypes);
     show(survey, plan);
     var allowed = new Comparison.Allowed(sameFeed, append || contentIds);
+    if (found != null && survey.isRespelled(idPath)) {
+      respelledIds = RespelledIds.find(file, ids(), target, plan.converter(), allowed);
+    }
     var comparison = new Comparison(target, allowed, ids().guessedField());
     if (found != null && needsComparison(survey)) {
       var reads = new Lanes(comparison::compare, 1);

@@ -3,9 +3,9 @@ package io.evenkeel.tools.load;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongHashSet;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
+import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,6 +27,7 @@ final class RespelledIds {
 
   private final Ids ids;
   private final TargetIndex target;
+  private final Converter converter;
   private final List<Row> batch = new ArrayList<>();
   private final LongHashSet ofRows = new LongHashSet();
 
@@ -34,24 +35,26 @@ final class RespelledIds {
   private final Map<String, String> sure = new HashMap<>();
   private final Map<String, String> likely = new HashMap<>();
 
-  private long alike;
+  private long equal;
   private @Nullable Row unlike;
 
-  private RespelledIds(Ids ids, TargetIndex target) {
+  private RespelledIds(Ids ids, TargetIndex target, Converter converter) {
+    this.converter = converter;
     this.ids = ids;
     this.target = target;
   }
 
-  /**
-   * By each id, the former spelling under which alone the index has it.
-   *
-   * @param append whether rows may be added beside listings that they could be edits of
-   */
-  static Map<String, String> find(ListingFile file, Ids ids, TargetIndex target, boolean append)
+  /** By each id, the former spelling under which alone the index has it. */
+  static Map<String, String> find(
+      ListingFile file,
+      Ids ids,
+      TargetIndex target,
+      Converter converter,
+      Comparison.Allowed allowed)
       throws IOException {
-    var found = new RespelledIds(ids, target);
+    var found = new RespelledIds(ids, target, converter);
     file.readAhead("Matching", found::add);
-    return found.finish(append);
+    return found.finish(allowed);
   }
 
   private void add(FileRow row) {
@@ -88,9 +91,9 @@ final class RespelledIds {
     if (row.id().equals(stated)) {
       sure.put(row.former(), row.id());
     } else if (stated == null || stated.equals(row.former())) {
-      if (resembles(row.listing(), source)) {
+      if (isStoredAs(row.listing(), source)) {
         likely.put(row.former(), row.id());
-        alike++;
+        equal++;
       } else {
         likely.putIfAbsent(row.former(), row.id());
         unlike = unlike == null ? row : unlike;
@@ -98,29 +101,24 @@ final class RespelledIds {
     }
   }
 
-  /** Whether most of its texts are the same. Numbers and dates may have been respelled. */
-  private boolean resembles(FileRow.Listing row, ObjectNode source) {
-    int lead = 0;
-    for (Map.Entry<String, JsonNode> field : row.written().properties()) {
-      String text = field.getValue().asText();
-      if (text.chars().anyMatch(Character::isLetter) && !text.equals(idIn(source))) {
-        JsonNode theirs = source.path(field.getKey());
-        lead +=
-            theirs.equals(field.getValue()) || theirs.equals(row.fields().get(field.getKey()))
-                ? 1
-                : -1;
-      }
+  private boolean isStoredAs(FileRow.Listing row, ObjectNode source) {
+    ObjectNode earlier = row.written();
+    try {
+      converter.convert(earlier);
+    } catch (Converter.Misread e) {
+      return false;
     }
-    return lead >= 0;
+    return JsonRows.parse(ClientJson.bytes(earlier)).equals(source);
   }
 
-  private Map<String, String> finish(boolean append) {
+  /** Unless the user says so, the feed is the same only if most rows equal their listings. */
+  private Map<String, String> finish(Comparison.Allowed allowed) {
     compare();
-    if (unlike != null && 2 * alike < likely.size()) {
+    if (unlike != null && !allowed.replace() && 2 * equal + sure.size() <= likely.size()) {
       likely.keySet().removeIf(former -> ofRows.contains(Hashes.of(former)));
-      if (!append && !likely.isEmpty()) {
+      if (!allowed.append() && !likely.isEmpty()) {
         throw new CommandException(
-            "An earlier release read the id %s on line %d as %s, under which the index has a different listing; pass --append to keep both, or load the file into a new index."
+            "An earlier release read the id %s on line %d as %s, under which the index has a different listing; pass --append to keep both, or if the row is an edit, first load the file that the index was last loaded from."
                 .formatted(
                     Quote.of(unlike.id()), unlike.listing().line(), Quote.of(unlike.former())));
       }

@@ -96,8 +96,8 @@ class LoadUnderRulesIT {
   @Test
   void anIdsFormerSpellingTakesNoOtherListingsPlace() throws Exception {
     String id = "/jobs/_doc/HR%5C%5C1";
-    send("PUT", id, "{'title': 'Surgeon'}");
-    String dump = "id\ttitle\tpay\nHR\\\\1\tCook\t\\N\n";
+    send("PUT", id, "{'title': 'Surgeon', 'city': 'York'}");
+    String dump = "id\ttitle\tcity\tpay\nHR\\\\1\tCook\tYork\t\\N\n";
 
     assertThatThrownBy(() -> load(dump, "--id-field=id")).hasMessageContaining("--append");
     load(dump, "--id-field=id", "--append");

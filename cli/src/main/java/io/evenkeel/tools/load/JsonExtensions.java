@@ -13,8 +13,8 @@ import java.time.Instant;
 import java.util.Map;
 
 /** Turns what Python and MongoDB add to JSON into plain values. */
-final class Dialects {
-  private Dialects() {}
+final class JsonExtensions {
+  private JsonExtensions() {}
 
   /**
    * Returns the value with each {@code NaN} and {@code Infinity} as null. Containers are changed in
