@@ -40,4 +40,6 @@ On two crowded cores it missed that time even with the other program stopped.
 
 **Left.** With a log of 8 MB, no open of 8 succeeded before, and none of 6 with the repeats: each megabyte of the flush is another race.
 Having the lender allocate 2 to 8 MiB ahead of each new table won 10 of 30, and was dropped. A try still lost 6 to 22 MiB of the reserves.
-Opening without the flush is left to try. The checks for lost logs rely on that flush.
+
+Opening without the flush, by `avoid_flush_during_recovery`, was tried beside the test's program on four crowded cores. All of 10 opens succeeded both with it and without, so that shows no gain.
+It was not taken. RocksDB still creates a manifest, a log and an options file, so the race stays. And the old log would stay in use with nothing that notes its length, so its loss could go unnoticed once a later write had reached `SYNCED`.

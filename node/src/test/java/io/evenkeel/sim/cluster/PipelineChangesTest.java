@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.http.Caller;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Wrapper;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,13 +29,17 @@ class PipelineChangesTest {
               Address late = run.cluster.routers.get(1).address;
               run.world.filter((_, to, _) -> to.equals(late));
               run.ok(Caller.LOCAL, PIPELINE.formatted("[0.1, 0.9]"));
-              run.cluster.config.coordinators().forEach(each -> run.world.cut(each, late));
-              run.world.filter((_, _, _) -> false);
+              run.world.filter((_, to, message) -> to.equals(late) && isOfTheMap(message));
+              run.world.after(Duration.ofMillis(300), () -> run.world.filter((_, _, _) -> false));
 
               assertThat(ranking(run)).containsExactly("vet", "cook");
-              run.world.heal();
             })
         .run();
+  }
+
+  private static boolean isOfTheMap(Object message) {
+    Object content = message instanceof Wrapper wrapper ? wrapper.content() : message;
+    return content.getClass().getPackageName().matches("io\\.evenkeel\\.(map|coordinator)");
   }
 
   private static List<String> ranking(BackupScript run) {
