@@ -14,6 +14,8 @@ import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.local.PortBlock;
 import io.evenkeel.tools.local.SettingsAdmin;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ContainersIT {
   private static final Path FILES = Path.of("conf/containers");
   private static final String NAMESPACE = "evenkeel";
+  private static final Pattern PORTS = Pattern.compile("\\b9([2-5])00\\b");
   private static final YAMLMapper YAML = new YAMLMapper();
 
   private record Container(String host, String ip, List<String> command, List<String> probes) {}
@@ -105,6 +109,9 @@ class ContainersIT {
       moved = pods(1, api);
     }
     restart(moved); // The API is down.
+    try (var forwarded = new Socket(InetAddress.getLoopbackAddress(), ports.port())) {
+      assertThat(forwarded.isConnected()).as("the router, as port-forward dials it").isTrue();
+    }
     for (Container pod : containers) {
       for (String probe : pod.probes) {
         URI url = URI.create(local(probe));
@@ -185,9 +192,10 @@ class ContainersIT {
 
   private Container pod(JsonNode set, String name, String ip, SecretApi api) {
     JsonNode container = set.at("/template/spec/containers/0");
+    String args = String.join(" ", texts(container.path("args")));
+    // A pod that listens on every address cannot share its port for nodes with the others here.
     String command =
-        local(String.join(" ", texts(container.path("args"))))
-            .replace("0.0.0.0", ip)
+        local(args.contains("--bind=0.0.0.0") ? args.replace(":9300", ":9500") : args)
             .replace("$(KUBERNETES_SERVICE_HOST)", SecretApi.HOST)
             .replace("$(KUBERNETES_SERVICE_PORT)", "" + api.port());
     for (JsonNode variable : container.path("env")) {
@@ -312,9 +320,9 @@ class ContainersIT {
   }
 
   private String local(String text) {
-    return text.replace("9200", "" + ports.port())
-        .replace("9300", "" + (ports.port() + 1))
-        .replace("9400", "" + (ports.port() + 2));
+    return PORTS
+        .matcher(text)
+        .replaceAll(port -> "" + (ports.port() + Integer.parseInt(port.group(1)) - 2));
   }
 
   private Path log(String disks, Container container) {

@@ -26,9 +26,8 @@ class WalledOffServerTest {
     return run.cluster.config.coordinators().get(index);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
-  void itIsDownAndIsReplacedWhileNoOtherServerReachesIt(int id) {
+  /** It must be down from the 15th second on, and be replaced within so many more. */
+  private static Outages wallOff(int id, int seconds) {
     var run = new Outages(id, 6, 1, 24).settle();
     Address spared = coordinator(run, 1);
     cut(
@@ -37,14 +36,30 @@ class WalledOffServerTest {
         run.cluster.addresses().stream().filter(each -> !each.equals(spared)));
     run.runMillis(15_000);
 
-    for (int second = 0; second < 120; second++) {
+    for (int second = 0; second < seconds; second++) {
       assertThat(run.cluster.map().server(id).live()).isFalse();
       run.runMillis(1_000);
     }
     assertThat(run.cluster.map().groups())
         .allMatch(group -> !group.members().contains(id) && group.inSync().size() == 3);
+    return run;
+  }
 
-    // Its retirement has ended. A real server starts a new run by itself once it hears of that.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void itIsDownAndIsReplacedWhileNoOtherServerReachesItAndThenReturnsByItself(int id) {
+    Outages run = wallOff(id, 65);
+
+    run.world.heal();
+    run.runMillis(15_000);
+    assertThat(run.cluster.map().server(id).live()).isTrue();
+  }
+
+  /** Only a real server starts its next run by itself, which {@code ReturnedServerIT} shows. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void afterItsRetirementItHearsThatItIsLostAndItsNextRunJoins(int id) {
+    Outages run = wallOff(id, 120);
     ServerInfo lost = run.cluster.map().server(id);
     ServerProcess process = run.servers(each -> each.address.equals(lost.address())).getFirst();
     long healedNanos = run.world.nowNanos();
