@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How earlier loads read the feeds of an index, kept in its mapping's {@code _meta}. Whoever
@@ -42,32 +41,30 @@ final class FeedRecord {
   }
 
   /**
-   * The id field of the recorded feed that shares most with these fields, and over half of all. It
-   * is empty for ids from content, and null if there is no such feed.
+   * The id fields of the recorded feeds that are like one with these fields, each with whether the
+   * user named it. An empty name stands for content.
    */
-  @Nullable String idField(Set<String> fields) {
-    String best = null;
-    double most = 0.5;
+  Map<String, Boolean> idFields(Set<String> fields) {
+    var found = new LinkedHashMap<String, Boolean>();
     for (Map.Entry<String, JsonNode> feed : section("ids").properties()) {
-      String id = feed.getValue().asText();
       List<String> theirs = List.of(feed.getKey().split("\n", -1));
-      double shared = (double) theirs.stream().filter(fields::contains).count();
-      double share = shared / (theirs.size() + fields.size() - shared);
-      if (share > most && (id.isEmpty() || fields.contains(id))) {
-        best = id;
-        most = share;
+      if (2 * theirs.stream().filter(fields::contains).count()
+          > Math.min(theirs.size(), fields.size())) {
+        feed.getValue()
+            .forEachEntry((id, named) -> found.merge(id, named.asBoolean(), Boolean::logicalAnd));
       }
     }
-    return best;
+    found.keySet().removeIf(id -> !id.isEmpty() && !fields.contains(id));
+    return found;
   }
 
   boolean hasIdField(String id) {
-    return section("ids").valueStream().anyMatch(known -> known.asText().equals(id));
+    return section("ids").valueStream().anyMatch(feed -> feed.has(id));
   }
 
-  void addIdField(Set<String> fields, String id) {
-    if (!id.equals(idField(fields))) {
-      section("ids").putIfAbsent(String.join("\n", new TreeSet<>(fields)), record.textNode(id));
+  void addIdField(Set<String> fields, String id, boolean named) {
+    if (!idFields(fields).containsKey(id)) {
+      section("ids").withObjectProperty(String.join("\n", new TreeSet<>(fields))).put(id, named);
     }
   }
 

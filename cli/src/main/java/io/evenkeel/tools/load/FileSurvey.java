@@ -18,12 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** The first pass over a file: its fields by dotted path, and whether it is fit to load at all. */
 final class FileSurvey implements Consumer<FileRow> {
   static final int MAX_FIELDS = 1000;
+  private static final int MAX_SAMPLE = 32;
 
   private final Map<String, FieldSurvey> fields = new LinkedHashMap<>();
   private final List<String> notes = new ArrayList<>();
   private FileRow.Columns columns = new FileRow.Columns(List.of(), List.of(), ',');
   private Set<String> extensions = Set.of();
   private final Set<String> respelled = new HashSet<>();
+  private final List<FileRow.Listing> sample = new ArrayList<>();
+  private long sampleStep = 1;
   private long listings;
   private long withIds;
   private long deleted;
@@ -47,6 +50,7 @@ final class FileSurvey implements Consumer<FileRow> {
           hasHits = hasHits || listing.stored() != null;
           addFields(listing, "", listing.fields());
           addRespelled(listing);
+          addToSample(listing);
         }
       }
       case FileRow.Unreadable bad -> {
@@ -138,6 +142,23 @@ final class FileSurvey implements Consumer<FileRow> {
   /** Whether an earlier release read some value of the field otherwise. */
   boolean isRespelled(String field) {
     return respelled.contains(field);
+  }
+
+  /** Some of the listings that are no hits, from all over the file. */
+  List<FileRow.Listing> sample() {
+    return sample;
+  }
+
+  private void addToSample(FileRow.Listing row) {
+    if (row.stored() == null && (listings - 1) % sampleStep == 0) {
+      sample.add(row);
+    }
+    if (sample.size() == MAX_SAMPLE) {
+      for (int i = 1; i < sample.size(); i++) {
+        sample.remove(i); // Every second one goes.
+      }
+      sampleStep *= 2;
+    }
   }
 
   private void addRespelled(FileRow.Listing row) {

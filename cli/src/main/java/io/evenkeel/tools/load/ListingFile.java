@@ -77,7 +77,12 @@ final class ListingFile {
   private @Nullable Sheet sheet;
 
   ListingFile(Path path, @Nullable Charset encoding, Shape shape) {
-    this(path, encoding, shape, FeedRecord.empty(), () -> new XmlFields(shape.mapped(), Map.of()));
+    this(
+        path,
+        encoding,
+        shape,
+        FeedRecord.empty(),
+        () -> new XmlFields(shape.mapped(), Map.of(), false));
   }
 
   /** The record settles what the shape leaves open, and gains what the file settles. */
@@ -232,18 +237,19 @@ final class ListingFile {
         && !earlier.isEmpty()
         && earlier.stream().allMatch(one -> Envelope.names(start, one))) {
       rows = earlier;
-      detected = !known.path("given").asBoolean();
     } else if (detected) {
       rows = List.of(Envelope.find(start, start.length() < MAX_ROW_CHARS));
     }
     if (!detected || !rows.contains(Envelope.NONE)) {
-      rows.forEach(known.put("given", !detected).putArray("rows")::add);
+      rows.forEach(known.putArray("rows")::add);
     }
     if (!rows.contains(Envelope.NONE)) {
       sink.accept(new FileRow.Note("The listings are the objects in " + Quote.all(rows) + "."));
       OtherLists others = JsonRows.readDocument(text, rows, skipped, sink);
       if (detected) {
-        others.requireNoListings(rows.getFirst()).ifPresent(sink);
+        others.requireNoListings(rows, known.path("left_out")).ifPresent(sink);
+      } else {
+        others.paths().forEach(known.putArray("left_out")::add);
       }
     } else if (format == Format.JSON) {
       JsonRows.readDocument(text, rows, skipped, sink);

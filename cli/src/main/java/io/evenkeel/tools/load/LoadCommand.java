@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -170,6 +171,9 @@ public final class LoadCommand implements Callable<Integer> {
   /** The field that gives the ids, or nothing. */
   private String idPath = "";
 
+  /** Whether the user named that field, now or at the feed's first load. */
+  private boolean idNamed;
+
   private Map<String, String> respelledIds = Map.of();
 
   @Override
@@ -230,15 +234,15 @@ public final class LoadCommand implements Callable<Integer> {
           if (idField != null) {
             asked.putIfAbsent(idField, "");
           }
-          return new XmlFields(known, asked);
+          return new XmlFields(known, asked, index != null);
         });
   }
 
   private void preview(RowTally tally) throws IOException {
     ListingFile file = file(givenDefinition(), null);
     FileSurvey survey = survey(file);
-    chooseIds(survey, null);
     FieldPlan plan = plan(survey, definition(survey).path("mappings"), FieldPlan.Templates.UNKNOWN);
+    chooseIds(survey, plan, null);
     Loaders loaders = loaders(survey, plan, plan.idTypes(Map.of()));
     show(survey, plan);
     pass("Checking", file, survey, loaders.to(_ -> {}, tally));
@@ -266,8 +270,8 @@ public final class LoadCommand implements Callable<Integer> {
     if (survey.hasHits()) {
       record = new FeedRecord(defined); // They are another index's listings, and no feed.
     }
-    chooseIds(survey, existing);
     FieldPlan plan = plan(survey, defined.path("mappings"), target::templated);
+    chooseIds(survey, plan, existing);
     Map<String, String> idTypes = plan.idTypes(record.idTypes());
     Loaders loaders = loaders(survey, plan, idTypes);
     show(survey, plan);
@@ -415,7 +419,9 @@ public final class LoadCommand implements Callable<Integer> {
             tally);
   }
 
-  private void chooseIds(FileSurvey survey, @Nullable TargetIndex index) {
+  private void chooseIds(FileSurvey survey, FieldPlan plan, @Nullable TargetIndex index) {
+    Set<String> fields = survey.fields().keySet();
+    idNamed = idField != null;
     if (contentIds && survey.exported() != null) {
       throw new CommandException("An export keeps its ids, so --content-ids cannot apply to it.");
     } else if (Ids.OWN.equals(idField) && survey.bringsIds()) {
@@ -423,27 +429,36 @@ public final class LoadCommand implements Callable<Integer> {
     } else if (idField != null) {
       idPath = survey.requireField("--id-field", idField);
     } else if (!contentIds && survey.lacksIds()) {
-      idPath = IdChoice.of(survey, record, index, sameFeed);
+      idPath = new IdChoice(survey, record, plan, sameFeed).field(index);
+      idNamed = sameFeed && record.idFields(fields).getOrDefault(idPath, false);
+      if (sameFeed && !append && idPath.isEmpty() && index != null) {
+        requireContentIds(index);
+      }
     }
     if (survey.lacksIds()) {
-      record.addIdField(survey.fields().keySet(), idPath);
+      record.addIdField(fields, idPath, idNamed);
+    }
+  }
+
+  private static void requireContentIds(TargetIndex index) {
+    if (index.findId(_ -> true).isPresent() && index.findId(Ids::mayBeFromContent).isEmpty()) {
+      throw new CommandException(
+          "No listing of the index has its id from content, so an earlier copy of this file had other ids; pass --id-field, or --content-ids for a new feed.");
     }
   }
 
   private Ids ids() {
-    if (idField == null) {
+    if (!idNamed) {
       return contentIds ? Ids.ofContent() : Ids.guessed(idPath).keeping(respelledIds);
     }
     return idPath.isEmpty() ? Ids.own() : Ids.from(idPath).keeping(respelledIds);
   }
 
   private void show(FileSurvey survey, FieldPlan plan) {
-    String field = ids().guessedField();
-    if (field != null) {
+    if (idField == null && !contentIds && survey.lacksIds()) {
       System.out.printf(
-          "Ids come from %s (change it with --id-field or --content-ids).%n", Quote.of(field));
-    } else if (idField == null && survey.lacksIds()) {
-      System.out.println("Ids come from the rows' content (change it with --id-field).");
+          "Ids come from %s (change it with --id-field or --content-ids).%n",
+          IdChoice.describe(idPath));
     }
     plan.show(System.out);
   }

@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The arrays of objects that a file's replies have beside the one that is loaded. */
@@ -52,6 +54,11 @@ final class OtherLists {
     }
   }
 
+  /** Those of the lists and of the single objects. */
+  Stream<String> paths() {
+    return Stream.concat(lists.keySet().stream(), singles.keySet().stream()).distinct();
+  }
+
   private long shared(Set<String> keys) {
     return keys.stream().filter(listingKeys::contains).count();
   }
@@ -59,8 +66,10 @@ final class OtherLists {
   /**
    * Throws if a list shares a key with the listings or is named as theirs are, or if a single
    * object has most of their keys. Names the other lists.
+   *
+   * @param leftOut the {@link #paths} that the user has passed over before
    */
-  Optional<FileRow.Note> requireNoListings(String loaded) {
+  Optional<FileRow.Note> requireNoListings(List<String> loaded, JsonNode leftOut) {
     var alike = new LinkedHashSet<String>();
     lists.forEach(
         (path, keys) -> {
@@ -74,10 +83,11 @@ final class OtherLists {
             alike.add(path);
           }
         });
+    leftOut.forEach(path -> alike.remove(path.asText()));
     if (!alike.isEmpty()) {
       throw new CommandException(
           "The file has listings in %s, and may have more in %s; pass --rows once for each list to load."
-              .formatted(Quote.of(loaded), Quote.all(alike)));
+              .formatted(Quote.all(loaded), Quote.all(alike)));
     }
     return lists.isEmpty()
         ? Optional.empty()

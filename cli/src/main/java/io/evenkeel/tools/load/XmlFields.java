@@ -45,6 +45,7 @@ final class XmlFields {
   private final Map<XmlOutline, Field> fields = new HashMap<>();
   private final Map<String, JsonNode> mapped;
   private final Map<String, String> asked;
+  private final boolean hasListings;
   private final Set<String> extensions = new HashSet<>();
 
   /**
@@ -52,7 +53,8 @@ final class XmlFields {
    *
    * @param asked the type that the user gave each, or nothing
    */
-  XmlFields(Map<String, JsonNode> mapped, Map<String, String> asked) {
+  XmlFields(Map<String, JsonNode> mapped, Map<String, String> asked, boolean hasListings) {
+    this.hasListings = hasListings;
     this.mapped = mapped;
     this.asked = asked;
   }
@@ -81,29 +83,35 @@ final class XmlFields {
         .equals(parent.attributes().contains(member) ? "" : parent.namespace());
   }
 
-  private Kind kind(XmlOutline element, String path) {
-    JsonNode mapping = mapped.get(path);
-    String type = mapping == null ? asked.getOrDefault(path, "") : FieldPlan.typeOf(mapping);
-    if (type.equals("object") || type.equals("nested")) {
-      return Kind.OBJECT;
-    } else if (EITHER.contains(type) || type.endsWith("_range")) {
-      return element.elements().isEmpty() && element.hasText() ? Kind.TEXT : Kind.EITHER;
-    } else if (!type.isEmpty()) {
-      return Kind.TEXT;
-    } else if (element.firstObject() > 0 && element.firstText() > 0) {
-      throw new CommandException(
-          "%s is text on line %d, and has fields on line %d; pass --type %s=object to keep such text in its field 'text', or --type %4$s=text to keep the tags."
-              .formatted(Quote.of(path), element.firstText(), element.firstObject(), path));
-    }
+  /** {@code wasText} is whether earlier loads put its attributes beside it. */
+  private Kind kind(XmlOutline element, String path, boolean wasText) {
     boolean point =
         element
             .members()
             .map(XmlOutline::name)
             .collect(Collectors.toSet())
             .containsAll(Set.of("lat", "lon"));
+    JsonNode mapping = mapped.get(path);
+    String type = mapping == null ? asked.getOrDefault(path, "") : FieldPlan.typeOf(mapping);
+    if (type.equals("object") || type.equals("nested")) {
+      return Kind.OBJECT;
+    } else if (EITHER.contains(type) || type.endsWith("_range")) {
+      boolean onlyText = element.elements().isEmpty() && element.hasText() && !point;
+      return onlyText && type.equals("geo_point") ? Kind.TEXT : Kind.EITHER;
+    } else if (!type.isEmpty()) {
+      return Kind.TEXT;
+    } else if (element.firstObject() > 0 && (wasText || element.firstText() > 0)) {
+      throw new CommandException(
+          "%s is a plain value %s, and has fields on line %d; pass --type %s=object to keep such text in its field 'text', or --type %4$s=text to keep the tags."
+              .formatted(
+                  Quote.of(path),
+                  wasText ? "in earlier loads" : "on line " + element.firstText(),
+                  element.firstObject(),
+                  path));
+    }
     boolean neverText =
         point || ALWAYS_EMPTY.contains("{%s}%s".formatted(element.namespace(), element.name()));
-    return element.firstObject() == 0 && (element.hasText() || !neverText)
+    return element.firstObject() == 0 && (wasText || element.hasText() || !neverText)
         ? Kind.TEXT
         : Kind.OBJECT;
   }
@@ -139,7 +147,15 @@ final class XmlFields {
                       .sorted(Comparator.comparing(one -> isForeign(one, parent))),
                   parent.attributes().stream())
               .toList();
+      parent.attributes().forEach(this::tellFromElement);
       for (XmlOutline member : members) {
+        // An option may ask for a name that another feed at this path gave to something else.
+        if (asked.containsKey(above + member.name())
+            && prefixed(member).equals(member.name())
+            && !isKnown(member.name() + "_element")
+            && members.stream().filter(other -> other.name().equals(member.name())).count() == 1) {
+          take(key(member), member.name());
+        }
         keep(key(member));
         member.attributes().forEach(own -> keep(key(member) + key(own, "@")));
       }
@@ -153,10 +169,41 @@ final class XmlFields {
       return parent.hasText() ? take("#text", taken.contains("text") ? "own_text" : "text") : "";
     }
 
+    /** If an element and an attribute both want a field that has listings, the user says which. */
+    private void tellFromElement(XmlOutline attribute) {
+      String name = prefixed(attribute);
+      XmlOutline element =
+          parent.elements().stream()
+              .filter(one -> prefixed(one).equals(name))
+              .findFirst()
+              .orElse(null);
+      if (element == null) {
+        return;
+      }
+      boolean settled =
+          names.has(key(element))
+              && names.has(key(attribute))
+              && !names.get(key(element)).equals(names.get(key(attribute)));
+      if (isKnown(name + "_attribute")) {
+        take(key(attribute), name + "_attribute");
+      } else if (isKnown(name + "_element")) {
+        take(key(element), name + "_element");
+      } else if (hasListings
+          && mapped.containsKey(above + name)
+          && !isKnown(name + "_2")
+          && !settled) {
+        throw new CommandException(
+            "An element and an attribute could both be the field %s; name the one that is not, with --type %2$s_element=keyword or --type %2$s_attribute=keyword."
+                .formatted(Quote.of(above + name), above + name));
+      }
+    }
+
     private void shape(XmlOutline element) {
       String name = of(element).name();
       String path = above + FieldNames.of(name);
-      Kind kind = kind(element, path);
+      boolean wasText =
+          element.attributes().stream().anyMatch(own -> names.has(key(element) + key(own, "@")));
+      Kind kind = kind(element, path, wasText);
       if (kind == Kind.TEXT) {
         element
             .attributes()

@@ -24,23 +24,30 @@ final class XmlListings {
    * @param given the ends of paths, such as {@code job} or {@code source.job}
    */
   static List<XmlOutline> find(XmlOutline document, List<String> given, FeedRecord record) {
-    // By path, whether its elements are listings.
+    // By path, the listings that its elements were chosen with, or nothing if they are none.
     ObjectNode known = record.section("xml_rows");
     List<XmlOutline> rivals = document.elements().stream().flatMap(XmlListings::rivals).toList();
     List<XmlOutline> found =
         given.isEmpty()
             ? unasked(document, rivals, known)
             : given.stream().flatMap(path -> named(document, path).stream()).distinct().toList();
+    String choice = String.join(" ", found.stream().map(XmlOutline::path).sorted().toList());
     document
         .all()
-        .filter(one -> found.contains(one) || rivals.contains(one) || known.has(one.path()))
-        .forEach(one -> known.put(one.path(), found.contains(one)));
+        .filter(
+            one ->
+                known.has(one.path())
+                    ? !given.isEmpty()
+                    : found.contains(one) || rivals.contains(one))
+        .toList()
+        .forEach(one -> known.put(one.path(), found.contains(one) ? choice : ""));
     return found;
   }
 
   private static List<XmlOutline> unasked(
       XmlOutline document, List<XmlOutline> rivals, ObjectNode known) {
-    List<XmlOutline> earlier = outermost(document, one -> known.path(one.path()).asBoolean());
+    List<XmlOutline> earlier =
+        outermost(document, one -> !known.path(one.path()).asText().isEmpty());
     List<XmlOutline> fresh =
         rivals.stream()
             .filter(one -> !known.has(one.path()))
@@ -49,12 +56,18 @@ final class XmlListings {
                     earlier.isEmpty()
                         || earlier.stream()
                             .anyMatch(
-                                old -> !areNested(one, old) && (isJob(one) || areAlike(one, old))))
+                                old ->
+                                    old.all().anyMatch(one::equals)
+                                        || (!areNested(one, old)
+                                            && (isJob(one) || areAlike(one, old)))))
             .toList();
-    if (!earlier.isEmpty() && fresh.isEmpty()) {
+    if (fresh.isEmpty()
+        && earlier.stream().map(one -> known.get(one.path())).distinct().count() == 1) {
       return earlier;
     }
-    if (rivals.isEmpty()) {
+    if (earlier.size() > 1) {
+      throw ask(Stream.concat(earlier.stream(), fresh.stream()).toList());
+    } else if (rivals.isEmpty()) {
       throw new CommandException(
           "The file has no listings, since no element repeats or is named like one; if it has one, name its element with --rows.");
     }

@@ -27,7 +27,7 @@ final class XmlOutline {
 
   /** Those tags of HTML that no feed uses for a field. */
   private static final Set<String> HTML =
-      NameWords.setOf("p br div ul ol li tr span b i u a strong em h1 h2 h3 h4 h5 h6 html font");
+      NameWords.setOf("p br div ul ol li span b i u a strong em h1 h2 h3 h4 h5 h6 html font");
 
   // Databases export <table name="jobs"> and <column name="title">.
   private static final Set<String> COLUMNS = Set.of("field", "column");
@@ -90,6 +90,7 @@ final class XmlOutline {
     boolean children = false;
     boolean someAreHtml = false;
     boolean allMayBeHtml = true;
+    int leadOfHtml = 0;
     boolean allHoldHtml = true;
     for (int event = xml.next(); event != END_ELEMENT; event = xml.next()) {
       if (event == START_ELEMENT) {
@@ -99,6 +100,7 @@ final class XmlOutline {
         children = true;
         someAreHtml |= child.onlyHtml;
         allMayBeHtml &= child.maybeHtml;
+        leadOfHtml += child.maybeHtml ? 1 : -1;
         allHoldHtml &= child.add(xml);
       } else if (event == CHARACTERS || event == CDATA) {
         text = text || !xml.at().isWhiteSpace();
@@ -107,10 +109,11 @@ final class XmlOutline {
     hasText |= text;
     if (children ? someAreHtml && allMayBeHtml : text) {
       firstText = firstText == 0 ? line : firstText;
-    } else if (children && !text && !someAreHtml && !allHoldHtml) {
+    } else if (children && !text && !(someAreHtml && leadOfHtml > 0) && !allHoldHtml) {
       firstObject = firstObject == 0 ? line : firstObject;
     }
-    return onlyHtml || (maybeHtml && children && (someAreHtml || allHoldHtml));
+    boolean table = allMayBeHtml && name().equalsIgnoreCase("table");
+    return onlyHtml || (maybeHtml && children && (someAreHtml || allHoldHtml || table));
   }
 
   /** The child at whose start the cursor is. */

@@ -39,7 +39,9 @@ class FaultsTest {
                     (path, body) ->
                         switch (path) {
                           case "/jobs/_mget" ->
-                              docs(body, times(path) == 1 ? "{'error':{'reason':'down'}}" : WELDER);
+                              docs(
+                                  body,
+                                  times(path) % 2 == 1 ? "{'error':{'reason':'down'}}" : WELDER);
                           case "/jobs/_bulk" -> json("{'items':[{'index':{'status':200}}]}");
                           default -> json("{}");
                         }))

@@ -200,6 +200,14 @@ class XmlMeaningTest {
         .containsExactly("1: {'title':'Cook','about':'" + html + "'}");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"tr", "br"})
+  void aLanguageMayBeNamedLikeATag(String code) throws IOException {
+    String job = "<job><about><en>Cook</en><%s>Asci</%1$s></about></job>".formatted(code);
+
+    assertThat(read(job).types()).containsKeys("about.en", "about." + code);
+  }
+
   @Test
   void anObjectMayHoldHtml() throws IOException {
     assertThat(read("<job><firm><title>A</title><summary><p>Old</p></summary></firm></job>").rows())

@@ -51,6 +51,44 @@ class FeedRecordIT {
   }
 
   @Test
+  void twoFeedsWithTheSameFieldsAreToldApartByTheirRows() throws Exception {
+    String first = "id,ref,title\n1,A,Cook\n2,B,Vet\n";
+    String second = "id,ref,title\n1,X,Driver\n2,Y,Welder\n";
+    load(first);
+    load(second, "--id-field=ref");
+
+    load(second.replace("Driver", "Courier"), "--same-feed");
+    load(first.replace("Cook", "Chef"), "--same-feed");
+
+    assertThatThrownBy(() -> load("id,ref,title\n1,X,Porter\n", "--same-feed"))
+        .hasMessageContaining("'id' or 'ref'");
+    assertThat(ids()).containsExactlyInAnyOrder("1", "2", "X", "Y");
+    assertThat(source("1") + source("X")).contains("Chef", "Courier");
+  }
+
+  @Test
+  void theLastRowStillWinsInAFeedWhoseIdWasNamed() throws Exception {
+    load("ref,title,a,b,c\nA,Cook,1,2,3\n", "--id-field=ref");
+
+    load("ref,title\nA,Baker\nA,Chef\n", "--same-feed");
+
+    assertThat(ids()).containsExactly("A");
+    assertThat(source("A")).contains("Chef");
+  }
+
+  @Test
+  void aLostRecordDoublesNothing() throws Exception {
+    load("ref,title\nA,Cook\nB,Vet\n", "--id-field=ref");
+    send("PUT", "/jobs/_mapping", "{'_meta': {}}");
+
+    assertThatThrownBy(() -> load("ref,title\nA,Chef\n", "--same-feed"))
+        .hasMessageContaining("--id-field");
+    load("ref,title\nA,Chef\nB,Vet\n", "--same-feed");
+
+    assertThat(ids()).containsExactlyInAnyOrder("A", "B");
+  }
+
+  @Test
   void anExportsTableIsNamedOnceAndNoOtherTakesItsPlace() throws Exception {
     String export = "<mysqldump><database name='jobs'>%s</database></mysqldump>";
     String table =
@@ -75,6 +113,62 @@ class FeedRecordIT {
 
     assertThatThrownBy(() -> load("<a>" + job + "<top>" + job + "</top></a>"))
         .hasMessageContaining("a.top.job");
+  }
+
+  @Test
+  void anotherFeedsRowsAreNotTakenOnTrust() throws Exception {
+    String row = "<X><id>%d</id><title>Cook</title></X>";
+    String both =
+        "<a>"
+            + row.formatted(1).replace("X", "row")
+            + row.formatted(2).replace("X", "job")
+            + "</a>";
+    load(both, "--rows=row");
+    load("<a>" + row.formatted(3).replace("X", "job") + "</a>", "--rows=job");
+    String deeper = "<a><row>" + row.formatted(4).replace("X", "row").repeat(2) + "</row></a>";
+
+    assertThatThrownBy(() -> load(both)).hasMessageContaining("--rows");
+    assertThatThrownBy(() -> load(deeper)).hasMessageContaining("a.row.row");
+    assertThat(ids()).containsExactlyInAnyOrder("1", "3");
+  }
+
+  @Test
+  void anElementAndAnAttributeOfOneNameAreToldApartByTheUser() throws Exception {
+    String first = "<jobs><job id='1'><title>Cook</title></job></jobs>";
+    String second = "<jobs><job id='1'><id>B</id><title>Vet</title></job></jobs>";
+    load(first);
+    assertThatThrownBy(() -> load(second, "--id-field=id")).hasMessageContaining("id_attribute");
+    load(second, "--type=id_attribute=keyword");
+
+    load(second);
+    load(first);
+
+    assertThat(ids()).containsExactlyInAnyOrder("1", "B");
+  }
+
+  @Test
+  void oneOddElementChangesNoOtherListing() throws Exception {
+    String usual = "<at lat='51.5' lon='-0.1'/><firm id='7'/>";
+    load(rss("a", usual));
+    String before = source("a");
+
+    load(rss("a", usual + "</item><item><guid>b</guid><at>N/A</at>"));
+    assertThatThrownBy(() -> load(rss("a", "<firm id='7'><logo>x</logo></firm>"), "--same-feed"))
+        .hasMessageContaining("--type firm=");
+
+    assertThat(source("a")).isEqualTo(before);
+  }
+
+  @Test
+  void aNewListOfAPageIsNotPassedOver() throws Exception {
+    String page =
+        "{'data':{'jobs':[{'id':1,'title':'Cook'}],'%s':[{'id':2,'title':'Vet'}]}}"
+            .replace('\'', '"');
+    load(page.formatted("expiredJobs"), "--rows=data.jobs");
+    load(page.formatted("expiredJobs"));
+
+    assertThatThrownBy(() -> load(page.formatted("featuredJobs")))
+        .hasMessageContaining("featuredJobs");
   }
 
   @Test
