@@ -9,7 +9,7 @@ Ten finds had one cause. `load` judged text where the file or the index stated t
 | How many dialects? | CSV, PostgreSQL's and MySQL's. A separator, quotes and escapes. | The second. Neither database writes an escape that the other means otherwise, so they are one. Both can also enclose cells, which three names would not cover. |
 | What parses a dump? | Commons CSV's formats for the two databases. A lexer of our own. Commons CSV with the escapes passed through it. | The third. The parser does not know `\v`, `\0` or `\Z`, gives `\\N` and `\N` alike, and ends a row at MySQL's bare carriage return. Now it only finds the cells, and one table reads the escapes. |
 | Are a dump's quotes text? | Always. Never. Try both. | Try both, and ask on a tie. `COPY ... CSV` with tabs and `NULL '\N'` has a dump's signs and real quotes, and 0.3.0 read it rightly. |
-| What is recorded? | The whole dialect. What was given or proved. | The second. Quoting is only CSV's default, and recording it would switch off the check for a quote that swallows tomorrow's rows. |
+| What is recorded? | The whole dialect. What was given or proved. What was given, and whether a file was a dump. | The third. Quoting is only CSV's default, and recording it would switch off the check for a quote that swallows tomorrow's rows. The second [garbled a later table](bugs/recorded-dialect-garbles-a-quoted-table.md). |
 
 One scan of the lines looks for the signs. The parser tries a reading only if a cell of a dump starts with a quote, or if a table that is mostly even without quoting has a quote left open.
 

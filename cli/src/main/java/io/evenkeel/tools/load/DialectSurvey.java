@@ -1,10 +1,13 @@
 package io.evenkeel.tools.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
@@ -69,44 +72,62 @@ final class DialectSurvey {
   }
 
   /**
-   * Takes {@code quotes} and {@code escapes} from the answers that are known, and adds those that
-   * the table proves.
+   * Takes what is known of the feed: the user's {@code quotes} and {@code escapes}, which are
+   * obeyed, and whether an earlier file was a {@code dump}. That stands in for a sign that this one
+   * lacks, but outweighs none that it has.
    */
-  Dialect settle(ObjectNode answers) throws IOException {
-    if (!answers.has("escapes") && escapeLine > 0) {
-      answers.put("escapes", hasEscapes());
+  Dialect settle(ObjectNode known) throws IOException {
+    boolean tabs = separator == '\t';
+    if (tabs && hasNull != hasPlainBackslash) {
+      known.put("dump", hasNull);
     }
-    boolean escapes = answers.path("escapes").asBoolean(false);
-    if (!answers.has("quotes") && !hasQuotes(escapes)) {
-      answers.put("quotes", false);
-    }
-    return new Dialect(separator, answers.path("quotes").asBoolean(true), escapes);
+    JsonNode dump = known.path("dump");
+    boolean escapes =
+        known.has("escapes")
+            ? known.get("escapes").asBoolean()
+            : escapeLine > 0 && hasEscapes(dump);
+    boolean quotes =
+        known.has("quotes")
+            ? known.get("quotes").asBoolean()
+            : hasQuotes(escapes, escapes || dump.asBoolean() || (tabs && hasNull));
+    return new Dialect(separator, quotes, escapes);
   }
 
-  /** How backslashes are read, if that makes any difference. */
-  Optional<FileRow.Note> note(Dialect dialect) {
-    String reading =
-        dialect.escapes()
-            ? "Backslashes such as that on line %d are read as a dump's escapes (change it with --no-escapes)."
-            : "Backslashes such as that on line %d are kept as text (change it with --escapes).";
-    return Optional.of(new FileRow.Note(reading.formatted(escapeLine))).filter(_ -> escapeLine > 0);
+  /** How backslashes and quotes are read, where that is not plain to see. */
+  List<FileRow.Note> notes(Dialect dialect, Shape given) {
+    var notes = new ArrayList<String>();
+    if (escapeLine > 0 && given.escapes() == null) {
+      notes.add(
+          "Backslashes such as that on line %d are %s."
+              .formatted(
+                  escapeLine,
+                  dialect.escapes()
+                      ? "read as a dump's escapes (change it with --no-escapes)"
+                      : "kept as text (change it with --escapes)"));
+    }
+    if (quoteLine > 0 && !dialect.quotes() && given.quotes() == null) {
+      notes.add(
+          "Quotes such as that on line %d are kept as text (change it with --quotes)."
+              .formatted(quoteLine));
+    }
+    return notes.stream().map(FileRow.Note::new).toList();
   }
 
-  private boolean hasEscapes() {
+  private boolean hasEscapes(JsonNode dump) {
     boolean tabs = separator == '\t';
     if ((!tabs && !hasNull) || (hasPlainBackslash && tabs != hasNull)) {
       return false;
     }
-    if (tabs && hasNull && !hasPlainBackslash) {
-      return true;
+    if (dump.isBoolean() && !hasPlainBackslash) {
+      return dump.asBoolean();
     }
     throw new CommandException(
         "A backslash on line %d could be an escape, as \\n is in a database's dump; pass --escapes if it is, or --no-escapes if backslashes are plain text."
             .formatted(escapeLine));
   }
 
-  private boolean hasQuotes(boolean escapes) throws IOException {
-    boolean dump = quoteLine > 0 && !guardsQuotes && (escapes || (separator == '\t' && hasNull));
+  private boolean hasQuotes(boolean escapes, boolean likeADump) throws IOException {
+    boolean dump = quoteLine > 0 && !guardsQuotes && likeADump;
     // Many tables are written without quoting, and there a quote swallows rows up to the next one.
     boolean maySwallow = openQuoteLine > 0 && lines.width > 1 && lines.even > lines.uneven;
     if (!dump && !maySwallow) {

@@ -45,6 +45,11 @@ final class FieldPlan {
   private static final Pattern METADATA =
       Pattern.compile("_(id|index|source|routing|version|seq_no|field_names|ignored|ek.*)(\\..*)?");
 
+  /** The formats that read no text but ISO 8601, in which dates are sent. */
+  private static final Pattern ISO_FORMATS =
+      Pattern.compile(
+          "(epoch_\\w+\\|\\|)*((strict_)?date(_optional_time(_nanos)?)?|yyyy-MM-dd)(\\|\\|epoch_\\w+)*");
+
   private final FileSurvey survey;
   private final Map<String, FieldSurvey> surveyed;
   private final Choices choices;
@@ -221,18 +226,22 @@ final class FieldPlan {
           "The index has %s as %s, so it cannot be %s."
               .formatted(Quote.of(path), type, asked.get()));
     }
+    // Dates in a format of the index's own are for the cluster to read, and so are its numbers.
+    boolean ownFormat =
+        mapping.has("format")
+            && (field(path).hasNumbers()
+                || !ISO_FORMATS.matcher(mapping.get("format").asText()).matches());
     Optional<FieldSurvey.Example> foreign = field(path).years().ofAnotherCalendar();
     if (foreign.isPresent()
         && type.equals("date")
-        && !mapping.has("format")
+        && !ownFormat
         && !survey.hasHits()
         && asked(path).isEmpty()) {
       throw new CommandException(
           "%s in %s may be of another calendar; write its dates in the Gregorian one, or pass --type %s=date if they are."
               .formatted(foreign.get(), Quote.of(path), path));
     }
-    // Dates in a format of the index's own are for the cluster to read.
-    types.put(path, mapping.has("format") ? "" : type);
+    types.put(path, ownFormat ? "" : type);
     formats.put(path, MixedFormat.of(mapping.path("format").asText()));
   }
 

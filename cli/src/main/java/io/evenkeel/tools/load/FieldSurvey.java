@@ -334,6 +334,10 @@ final class FieldSurvey {
     return Optional.ofNullable(2 * points.count > values ? points.misfit : null);
   }
 
+  boolean hasNumbers() {
+    return pointNumbers.count > 0;
+  }
+
   boolean isAllDates() {
     return dates.all();
   }

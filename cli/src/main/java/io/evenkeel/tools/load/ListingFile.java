@@ -275,7 +275,7 @@ final class ListingFile {
       Optional.ofNullable(shape.quotes()).ifPresent(given -> answers.put("quotes", given));
       Optional.ofNullable(shape.escapes()).ifPresent(given -> answers.put("escapes", given));
       dialect = signs.settle(answers);
-      signs.note(dialect).filter(_ -> shape.escapes() == null).ifPresent(sink);
+      signs.notes(dialect, shape).forEach(sink);
     }
     CsvRows.read(text, skipped + (declared ? 1 : 0), dialect, shape, sink);
   }

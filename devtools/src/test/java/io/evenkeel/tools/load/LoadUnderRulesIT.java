@@ -84,13 +84,28 @@ class LoadUnderRulesIT {
   @Test
   void aFeedKeepsTheDialectThatItsFirstFileShowed() throws Exception {
     String headings = "id\ttitle\tnote\n";
-    load(headings + "1\t'Star' cook\t\\N\n2\tVet\tUp\\tearly\n");
+    load(headings + "1\t'Star' cook\t\\N\n");
 
-    load(headings + "3\t'Baker'\tUp\\nearly\n");
+    load(headings + "2\tVet\tUp\\nearly\n");
+    assertThatThrownBy(() -> load(headings + "3\t'Baker'\tx\n"))
+        .hasMessageContaining("--no-quotes");
+    load(headings + "3\t'Baker'\tx\n", "--no-quotes");
+    load(headings + "4\t'Porter'\tx\n");
 
-    JsonNode baker = send("GET", "/jobs/_source/3", "");
-    assertThat(baker.path("title").asText()).isEqualTo("\"Baker\"");
-    assertThat(baker.path("note").asText()).isEqualTo("Up\nearly");
+    assertThat(send("GET", "/jobs/_source/2", "").path("note").asText()).isEqualTo("Up\nearly");
+    assertThat(send("GET", "/jobs/_source/4", "").path("title").asText()).isEqualTo("\"Porter\"");
+  }
+
+  @Test
+  void datesAreSpelledForAFormatThatTakesOnlyIso() throws Exception {
+    String rule =
+        "{'match_mapping_type': 'date', 'mapping': {'format': 'strict_date_optional_time||epoch_millis'}}";
+    send("PUT", "/jobs", "{'mappings': {'dynamic_templates': [{'days': " + rule + "}]}}");
+
+    load("id,posted\n1,31/01/2030\n");
+    load("id,posted\n2,'March 5th, 2030'\n");
+
+    assertThat(send("GET", "/jobs/_source/2", "").path("posted").asText()).isEqualTo("2030-03-05");
   }
 
   @Test
