@@ -20,6 +20,7 @@
 - **That a router sends an id's writes in the order of arrival.** Counters read side by side, so a later one can be at the leader, waiting for a `PUT` that waits for an earlier one behind it. Letting it go refused 6 of 274 writes, all `PUT`s. It now gets a conflict, and starts again in its turn.
 - **That a logged write needs no message to end its reservation.** In the simulator a reservation can come after its write, and the line then stood for a second.
 - **That a bulk can reserve all its ids.** It holds some while it waits for others, and two leaders can put two close requests in opposite orders. Eight clients' bulks of ten updates then took 2.0 s at the median against 0.3, and 35% of their items were refused against 29%. That was before the last two points were mended, and was not tried again.
+- **That lines stay short.** [One did not](bugs/busy-listing-stalls-a-feed.md), and held up every bulk that named its id.
 - **That a leader ticks often enough to end a turn.** A group with nothing under way is ticked once a second, so a turn of 1 s took 2. A waiting part now makes it busy.
 
 ## Measurements

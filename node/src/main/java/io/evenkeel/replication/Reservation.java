@@ -19,7 +19,7 @@ public record Reservation(long indexId, String id, Arrived request, long family)
   public static final long ADDING = 1;
 
   /** One that is passed is superseded. */
-  private static final long PLAIN = 2;
+  public static final long PLAIN = 2;
 
   /** One that is passed fails its condition, as it might have anyway. */
   private static final long CONDITIONAL = 3;

@@ -90,6 +90,9 @@ public final class Timing {
   /** How long a request may be first in an id's line before its router loses its places there. */
   public static final long LONGEST_TURN = SECOND;
 
+  /** A line whose first request is older is backed up, and plain writes do not wait in it. */
+  public static final long BACKED_UP = SECOND;
+
   /** How long after it came a request neither waits in a line nor holds one up. */
   public static final long LONGEST_IN_LINE = 4 * SECOND;
 

@@ -1,5 +1,7 @@
 package io.evenkeel.replication.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.replication.ClientMessage.Booking;
 import io.evenkeel.replication.Reservation;
 import io.evenkeel.replication.Timing;
@@ -204,7 +206,17 @@ final class Lines {
   }
 
   private CompletableFuture<?> inTime(Reservation reservation, CompletableFuture<?> called) {
-    long left = reservation.cameNanos() + Timing.LONGEST_IN_LINE - loop.nowNanos();
-    return turns.within(Math.max(0, left), called);
+    return turns.within(Math.max(0, patienceOf(reservation)), called);
+  }
+
+  /** An id with more updates than it can take must not slow every bulk that names it. */
+  private long patienceOf(Reservation reservation) {
+    long now = loop.nowNanos();
+    long age = now - reservation.cameNanos();
+    if (reservation.family() != Reservation.PLAIN) {
+      return Timing.LONGEST_IN_LINE - age;
+    }
+    Ticket first = requireNonNull(byId.get(reservation.listing())).inOrder.first();
+    return now - first.reservation.cameNanos() > Timing.BACKED_UP ? 0 : Timing.BACKED_UP - age;
   }
 }

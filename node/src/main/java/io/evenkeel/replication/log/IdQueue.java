@@ -254,8 +254,8 @@ final class IdQueue {
   }
 
   void forgetOld(long now) {
-    boolean dropped = reservations.forgetOld(now);
-    if (places.removeIf(place -> now - place.toldAt > Timing.PLACE_KEPT) || dropped) {
+    boolean freed = reservations.forgetOld(now);
+    if (places.removeIf(place -> now - place.toldAt > Timing.PLACE_KEPT) || freed) {
       wake();
     }
   }

@@ -41,6 +41,7 @@ final class Reservations {
 
     @Nullable Key first;
     long firstSince;
+    boolean backedUp;
 
     void add(Place place) {
       remove(place.key);
@@ -121,7 +122,9 @@ final class Reservations {
       return null;
     }
     Place own = line.placeOf(Reservation.of(op), router);
-    if (line.families.keySet().stream().allMatch(each -> Reservation.mayPass(own.family, each))) {
+    if ((line.backedUp && own.family == Reservation.PLAIN)
+        || line.families.keySet().stream()
+            .allMatch(each -> Reservation.mayPass(own.family, each))) {
       return null;
     }
     return line.places.values().stream()
@@ -151,24 +154,27 @@ final class Reservations {
 
   /**
    * Drops the places of old requests, and those of a router that keeps a line standing. Returns
-   * whether there were any.
+   * whether some write may now be free.
    */
   boolean forgetOld(long now) {
-    boolean dropped = false;
+    boolean freed = false;
     for (Line line : lines.values()) {
-      Key first =
-          Collections.min(line.places.values(), Comparator.comparingLong(Place::cameAt)).key;
+      Place oldest = Collections.min(line.places.values(), Comparator.comparingLong(Place::cameAt));
+      boolean backedUp = now - oldest.cameAt > Timing.BACKED_UP;
+      freed |= backedUp && !line.backedUp;
+      line.backedUp = backedUp;
+      Key first = oldest.key;
       line.firstSince = first.equals(line.first) ? line.firstSince : now;
       line.first = first;
       boolean stands = now - line.firstSince > Timing.LONGEST_TURN;
       for (Place place : List.copyOf(line.places.values())) {
         if (now - place.cameAt > Timing.LONGEST_IN_LINE
             || (stands && place.key.router == first.router)) {
-          dropped |= line.remove(place.key);
+          freed |= line.remove(place.key);
         }
       }
     }
     lines.values().removeIf(line -> line.places.isEmpty());
-    return dropped;
+    return freed;
   }
 }

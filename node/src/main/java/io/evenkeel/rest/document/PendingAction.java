@@ -233,9 +233,9 @@ final class PendingAction {
     return lostRaces + newBases > 1;
   }
 
-  /** See {@link Reservation#family}. Equal scripts commute, and their leader runs them again. */
+  /** See {@link Reservation#family}. Equal updates commute, and a leader runs scripts again. */
   long family() {
-    if (!scripted || !mayRerun() || keepsLosing()) {
+    if (!isUpdate() || !mayRerun() || keepsLosing()) {
       return Reservation.ALONE;
     }
     return onlyAdds ? Reservation.ADDING : hashOfBody();

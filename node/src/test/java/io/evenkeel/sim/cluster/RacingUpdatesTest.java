@@ -1,5 +1,6 @@
 package io.evenkeel.sim.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that race for one listing through three routers take their turns, and none is refused. */
@@ -66,15 +68,42 @@ class RacingUpdatesTest {
         });
   }
 
-  @Test
-  void anUpdateThatNeverComesHoldsUpItsLineOnlyForATurn() {
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "false, 1"})
+  void moreUpdatesThanAnIdCanTakeDoNotSlowAFeed(boolean equal, int feedsRouter) {
     play(
         () -> {
-          run.world.filter((_, _, message) -> bringsAnUpdate(message));
+          var updates = new ArrayList<Supplier<Answer>>();
+          for (int n = 0; n < 1000; n++) {
+            updates.add(
+                run.send(0, Caller.LOCAL, equal ? NOOP : SET.replace("#", String.valueOf(n))));
+            run.world.runFor(Duration.ofMillis(2));
+          }
+          long start = run.world.nowNanos();
+
+          assertThat(
+                  run.send(feedsRouter, Caller.LOCAL, BULK.replace("#", "-1"))
+                      .get()
+                      .json()
+                      .findValuesAsText("status"))
+              .containsExactly("200", "200");
+          assertThat(Duration.ofNanos(run.world.nowNanos() - start))
+              .as("simulated time")
+              .isLessThan(Duration.ofMillis(300));
+          assertThat(updates.get(900).get().status()).isEqualTo(equal ? 200 : 429);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {PUT, SET})
+  void anUpdateThatNeverComesHoldsUpItsLineOnlyForATurn(String later) {
+    play(
+        () -> {
+          run.world.filter((_, _, message) -> bringsTheFirst(message));
           Supplier<Answer> stuck = run.send(1, Caller.LOCAL, SET.replace("#", "1"));
           run.world.runFor(Duration.ofMillis(50));
           long start = run.world.nowNanos();
-          run.ok(Caller.LOCAL, PUT.replace("#", "2"));
+          run.ok(Caller.LOCAL, later.replace("#", "2"));
 
           assertThat(Duration.ofNanos(run.world.nowNanos() - start))
               .as("simulated time")
@@ -122,11 +151,11 @@ class RacingUpdatesTest {
                 .containsOnly("200"));
   }
 
-  private static boolean bringsAnUpdate(Message message) {
+  private static boolean bringsTheFirst(Message message) {
     return message instanceof WriteAttempt attempt
         && attempt.parts().stream()
             .flatMap(part -> part.ops().stream())
-            .anyMatch(op -> op.fields() != null);
+            .anyMatch(op -> new String(requireNonNull(op.source()), UTF_8).contains("\"n\":1"));
   }
 
   /** Sends bursts of requests, each with its number for a #, and waits for the replies to each. */
