@@ -52,14 +52,7 @@ final class XmlListings {
         rivals.stream()
             .filter(one -> !known.has(one.path()))
             .filter(
-                one ->
-                    earlier.isEmpty()
-                        || earlier.stream()
-                            .anyMatch(
-                                old ->
-                                    old.all().anyMatch(one::equals)
-                                        || (!areNested(one, old)
-                                            && (isJob(one) || areAlike(one, old)))))
+                one -> earlier.isEmpty() || earlier.stream().anyMatch(old -> competes(one, old)))
             .toList();
     if (fresh.isEmpty()
         && earlier.stream().map(one -> known.get(one.path())).distinct().count() == 1) {
@@ -93,15 +86,22 @@ final class XmlListings {
     return rivals;
   }
 
+  private static boolean competes(XmlOutline one, XmlOutline listing) {
+    return one.all().anyMatch(listing::equals)
+        ? isLikely(one)
+        : areNested(one, listing) || isJob(one) || areAlike(one, listing);
+  }
+
   /** One element may be an error's reply, and what repeats may be a part of the only listing. */
   private static boolean isPlainlyRows(XmlOutline element, XmlOutline document) {
-    return isRow(element)
-        || (element.repeats()
-            && (hasTitle(element)
-                || document
-                    .all()
-                    .noneMatch(
-                        above -> areNested(above, element) && width(above) > width(element) + 1)));
+    boolean mayBePart =
+        !hasTitle(element)
+            && document
+                .all()
+                .anyMatch(
+                    above ->
+                        above.all().anyMatch(element::equals) && width(above) > width(element) + 1);
+    return (isRow(element) || element.repeats()) && !mayBePart;
   }
 
   /** The paths that hold something, and lie neither in a listing nor above one. */
@@ -198,15 +198,20 @@ final class XmlListings {
     }
     List<XmlOutline> inner = element.elements().stream().flatMap(XmlListings::candidates).toList();
     List<XmlOutline> held = inner.stream().filter(one -> mayGroup(element, one)).toList();
-    // A feed has a title too, and as in <jobListing><job> it may be named like what it holds.
     boolean wraps =
         !element.repeats()
-            && (isJob(element)
-                ? !hasTitle(element) && held.stream().anyMatch(XmlListings::isTitledJob)
-                : !isLikely(element)
-                    || held.stream()
-                        .anyMatch(one -> isNamed(one) || (one.repeats() && hasTitle(one))));
+            && (!isLikely(element) || held.stream().anyMatch(one -> onlyWraps(element, one)));
     return wraps ? inner.stream() : Stream.concat(Stream.of(element), held.stream());
+  }
+
+  /** A feed has a title too, and as in {@code <jobListing><job>} may be named like its listings. */
+  private static boolean onlyWraps(XmlOutline outer, XmlOutline inner) {
+    if (isJob(outer)) {
+      return !hasTitle(outer) && isTitledJob(inner);
+    } else if (isRow(outer)) {
+      return isJob(inner) || (!hasTitle(outer) && isLikely(inner) && width(inner) > width(outer));
+    }
+    return isJob(inner) || (hasTitle(inner) && (inner.repeats() || isRow(inner)));
   }
 
   /** Whether the inner elements could be the listings, which the outer ones only group. */

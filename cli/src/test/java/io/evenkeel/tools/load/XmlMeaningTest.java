@@ -122,6 +122,9 @@ class XmlMeaningTest {
         "<response><error><code>403</code><title>Forbidden</title></error></response>",
         "<a><firm><title>A</title><post><id>1</id><title>x</title><pay>1</pay></post></firm>"
             + "<firm><title>B</title><post><id>2</id><title>y</title><pay>1</pay></post></firm></a>",
+        "<root><item><id>1</id><title>Cook</title><city>Ely</city><skills>"
+            + "<item><id>8</id><name>a</name><level>1</level></item>"
+            + "<item><id>9</id><name>b</name><level>1</level></item></skills></item></root>",
         "<set><jobs><name>Cook</name></jobs><jobs><name>Vet</name></jobs>"
             + "<users><title>Dr</title></users><users><title>Ms</title></users></set>",
         "<mysqldump><database name='b'><table_data name='jobs'/><table_data name='users'>"
