@@ -146,8 +146,12 @@ final class XmlFields {
                   parent.elements().stream()
                       .sorted(Comparator.comparing(one -> isForeign(one, parent))),
                   parent.attributes().stream())
+              .filter(one -> !isVacant(one))
               .toList();
-      parent.attributes().forEach(this::tellFromElement);
+      parent.elements().stream()
+          .filter(this::isVacant)
+          .forEach(one -> fields.put(one, new Field(prefixed(one), Kind.TEXT, "")));
+      members.forEach(this::tellFromElement);
       for (XmlOutline member : members) {
         // An option may ask for a name that another feed at this path gave to something else.
         if (asked.containsKey(above + member.name())
@@ -169,32 +173,47 @@ final class XmlFields {
       return parent.hasText() ? take("#text", taken.contains("text") ? "own_text" : "text") : "";
     }
 
-    /** If an element and an attribute both want a field that has listings, the user says which. */
-    private void tellFromElement(XmlOutline attribute) {
-      String name = prefixed(attribute);
+    /** An element with a prefix and no value in the file claims no name. */
+    private boolean isVacant(XmlOutline member) {
+      return !member.hasText()
+          && member.members().findAny().isEmpty()
+          && !prefixed(member).equals(member.name())
+          && parent.elements().contains(member);
+    }
+
+    /**
+     * An attribute, or an element with a prefix, may have filled the field of a plain element of
+     * its name. If the index does not show which did, the user says.
+     */
+    private void tellFromElement(XmlOutline twin) {
+      String name = twin.name();
       XmlOutline element =
           parent.elements().stream()
               .filter(one -> prefixed(one).equals(name))
               .findFirst()
-              .orElse(null);
-      if (element == null) {
+              .orElse(twin);
+      boolean hasPrefix = !prefixed(twin).equals(name);
+      if (element == twin || !(hasPrefix || parent.attributes().contains(twin))) {
         return;
       }
+      String other = hasPrefix ? prefixed(twin) : name + "_attribute";
+      JsonNode ofElement = names.path(key(element));
+      JsonNode ofTwin = names.path(key(twin));
       boolean settled =
-          names.has(key(element))
-              && names.has(key(attribute))
-              && !names.get(key(element)).equals(names.get(key(attribute)));
-      if (isKnown(name + "_attribute")) {
-        take(key(attribute), name + "_attribute");
+          hasPrefix
+              ? ofElement.isTextual() || ofTwin.isTextual()
+              : isKnown(name + "_2")
+                  || (ofElement.isTextual() && ofTwin.isTextual() && !ofElement.equals(ofTwin));
+      if (isKnown(other)) {
+        if (!hasPrefix) {
+          take(key(twin), other);
+        }
       } else if (isKnown(name + "_element")) {
         take(key(element), name + "_element");
-      } else if (hasListings
-          && mapped.containsKey(above + name)
-          && !isKnown(name + "_2")
-          && !settled) {
+      } else if (hasListings && mapped.containsKey(above + name) && !settled) {
         throw new CommandException(
-            "An element and an attribute could both be the field %s; name the one that is not, with --type %2$s_element=keyword or --type %2$s_attribute=keyword."
-                .formatted(Quote.of(above + name), above + name));
+            "The field %s may be the plain element's or its namesake's; name the one that is new, with --type %s_element=text or --type %s=text, or map that."
+                .formatted(Quote.of(above + name), above + name, above + other));
       }
     }
 
@@ -229,10 +248,13 @@ final class XmlFields {
           parent.elements().stream()
               .anyMatch(
                   other ->
-                      other != member && other.name().equals(bare) && !isKnown(prefixed(other)));
+                      other != member
+                          && !isVacant(other)
+                          && other.name().equals(bare)
+                          && !isKnown(prefixed(other)));
       if (hasRival || (hasOwner && !asked.containsKey(above + bare))) {
         throw new CommandException(
-            "%s may be the field %s, or another element may; pass --type %s=text, or its like, for each that is a new field%s."
+            "%s may be the field %s, or another element may; map the one that is new by its prefix, or pass the like of --type %s=text for it%s."
                 .formatted(
                     Quote.of(member.prefix() + ":" + bare),
                     Quote.of(above + bare),

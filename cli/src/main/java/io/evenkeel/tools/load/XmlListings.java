@@ -227,7 +227,7 @@ final class XmlListings {
           || (!isJob(outer) && (wider || hasId || (isNamed(inner) && !isNamed(outer))));
     }
     return isJob(outer)
-        ? isTitledJob(inner) && outer.elements().size() == 1
+        ? isTitledJob(inner) && (outer.repeats() ? width(outer) : outer.elements().size()) == 1
         : isTitledJob(inner)
             || (wider && isLikely(inner))
             || (isNamed(inner) && !isNamed(outer) && (hasTitle(inner) || !outer.repeats()));

@@ -159,6 +159,8 @@ class XmlMeaningTest {
     assertThat(read("<jobs>" + job + "</jobs>").rows())
         .containsExactly("1: {'id':'1','position':{'title':'Cook'}}");
     assertThat(read("<jobs>" + job + job + "</jobs>").rows()).hasSize(2);
+    assertThat(read("<jobs>" + job.replace("><id>1</id>", " id='1'>").repeat(2) + "</jobs>").rows())
+        .hasSize(2);
   }
 
   @Test

@@ -204,7 +204,20 @@ class FeedRecordIT {
   }
 
   @Test
-  void soDoesOneThatOnlyStoresIt() throws Exception {
+  void neitherAnEmptyElementNorANewPlainOneTakesItAway() throws Exception {
+    send("PUT", "/jobs/_doc/a", "{'guid':'a','city':'York'}");
+    String plain = rss("c", JOB_CITY + "<city>Ely</city>");
+    assertThatThrownBy(() -> load(plain)).hasMessageContaining("--type city_element=");
+
+    load(rss("b", "<firm:city/>" + JOB_CITY));
+    load(plain, "--type=city_element=text");
+
+    assertThat(source("b")).isEqualTo("{'guid':'b','city':'York'}");
+    assertThat(source("c")).isEqualTo("{'guid':'c','city':'York','city_element':'Ely'}");
+  }
+
+  @Test
+  void anIndexThatOnlyStoresTheNameKeepsItToo() throws Exception {
     send("PUT", "/jobs", "{'mappings': {'dynamic': false}}");
     send("PUT", "/jobs/_doc/a?refresh=true", "{'guid':'a','city':'York','site':{'n':'x'}}");
 
