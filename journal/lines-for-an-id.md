@@ -17,7 +17,8 @@
 
 - **That plain writes need not wait.** A feed then passes every update. But one that waits can be passed itself, so it needs a place too. So does one that waits behind its router's last write.
 - **That a part can wait as a whole.** Counters that share a part may have come before and after another router's `PUT`. A part is now logged as far as its first write that must wait.
-- **That a router sends an id's writes in the order of arrival.** Counters read side by side, so a later one can be at the leader, waiting for a `PUT` that waits for an earlier one behind it. Letting it go refused 6 of 274 writes, all `PUT`s. It now gets a conflict, and starts again in its turn.
+- **That a router sends an id's writes in the order of arrival.** Counters read side by side, so a later one can be at the leader, waiting for a `PUT` that waits for an earlier one behind it. Letting it go refused 6 of 274 writes, all `PUT`s. It now gets a conflict, and starts again in its turn. So must equal updates, or a third of a feed's writes beside them were refused.
+- **That a write with an external version needs no place, since it is never late.** It makes others late. A tester had 60 to 78% of the updates beside such a feed refused.
 - **That a logged write needs no message to end its reservation.** In the simulator a reservation can come after its write, and the line then stood for a second.
 - **That a bulk can reserve all its ids.** It holds some while it waits for others, and two leaders can put two close requests in opposite orders. Eight clients' bulks of ten updates then took 2.0 s at the median against 0.3, and 35% of their items were refused against 29%. That was before the last two points were mended, and was not tried again.
 - **That lines stay short.** [One did not](bugs/busy-listing-stalls-a-feed.md), and held up every bulk that named its id.

@@ -12,7 +12,7 @@ Kind: other
 **Fix.** A get waits for the edit, as it did. It gives the older version only if the leader is silent, or names no due time within 0.2 s.
 
 Through the feed's own router, an update that changed nothing still got a 429 after 10 s. Its part waited behind the feed's next write, so each try met a newer version. Updates with retries and scoped users' writes could starve so too, and scripts were refused as late.
-Now every request that reads first [stands in line](../lines-for-an-id.md) among the id's writes, plain ones and bulks included.
+Now every request that reads first [stands in line](../lines-for-an-id.md) among the id's writes, plain ones, bulks and those with external versions included.
 
 **Test.** `TimedEditsTest.aGetWaitsForACommittedEditThatIsSoonDue`, `ScriptedUpdatesTest.anUpdateGetsItsTurnAmongItsRoutersWritesOfTheListing` and `RacingUpdatesTest.neitherAFeedNorTheUpdatesBesideItAreRefused`. All failed before.
 

@@ -18,15 +18,16 @@ public record Reservation(long indexId, String id, Arrived request, long family)
   /** Scripts that only add to numbers, which their leader runs again on what it finds. */
   public static final long ADDING = 1;
 
-  /** One that is passed is superseded. */
+  /** One that is passed is superseded, or is ordered by its external version. */
   public static final long PLAIN = 2;
 
   /** One that is passed fails its condition, as it might have anyway. */
   private static final long CONDITIONAL = 3;
 
-  /** Whether it is a client's write, which a later one can make late. */
+  /** Whether a later write can make it late. One with an external version can make others late. */
   public static boolean isNeededBy(WriteOp op) {
-    return op.arrival() != null && op.arrival().yields();
+    return op.arrival() != null
+        && (op.arrival().yields() || op.condition() instanceof Condition.External);
   }
 
   /** That of a write which {@linkplain #isNeededBy needs} one. */
@@ -40,7 +41,10 @@ public record Reservation(long indexId, String id, Arrived request, long family)
     if (fields != null) {
       return fields.onlyAdds() && op.rerun() != null ? ADDING : ALONE;
     }
-    return op.isPlain() ? PLAIN : op.basis() == null ? CONDITIONAL : ALONE;
+    if (op.basis() != null) {
+      return ALONE;
+    }
+    return op.isPlain() || op.condition() instanceof Condition.External ? PLAIN : CONDITIONAL;
   }
 
   public static boolean mayPass(long family, long other) {

@@ -103,13 +103,12 @@ final class Lines {
    * @param sender its future completes once they all have their results
    */
   void send(List<WriteOp> ops, Supplier<CompletableFuture<?>> sender) {
-    // While it waits for its turn, other routers' writes could pass it.
     boolean lone = ops.size() == 1;
     var entered = new ArrayList<Reservation>(0);
     var calls = new ArrayList<CompletableFuture<?>>(0);
     for (WriteOp op : byId.isEmpty() && !lone ? List.<WriteOp>of() : ops) {
       var id = new ListingId(op.indexId(), op.id());
-      if (Reservation.isNeededBy(op) && (byId.containsKey(id) || (lone && turns.isTaken(id)))) {
+      if (Reservation.isNeededBy(op) && (byId.containsKey(id) || (lone && mayBePassed(op, id)))) {
         Reservation own = Reservation.of(op);
         if (find(own) == null) {
           entered.add(own);
@@ -125,6 +124,11 @@ final class Lines {
         CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
             .thenCompose(_ -> sender.get())
             .thenRun(() -> entered.forEach(this::leave));
+  }
+
+  /** A feed with external versions is never late, so it starts no line. */
+  private boolean mayBePassed(WriteOp op, ListingId id) {
+    return requireNonNull(op.arrival()).yields() && turns.isTaken(id);
   }
 
   void leave(Reservation reservation) {

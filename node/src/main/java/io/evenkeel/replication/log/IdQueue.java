@@ -154,22 +154,24 @@ final class IdQueue {
 
   /**
    * What is to be decided now of a part that is not held up: its writes before the first that is.
-   * If that is its very first, then it cannot wait, and its scripts step back if they can.
+   * If that is its very first, then it cannot wait, and its updates step back if they can.
    */
   Turn turnOf(Contender contender) {
     Part part = contender.part();
     List<WriteOp> ops = part.ops();
     int free = freeWritesOf(contender);
-    int scripts =
-        free > 0
-            ? 0
-            : (int) ops.stream().takeWhile(op -> op.rerun() != null && op.retries()).count();
-    int taken = Math.max(1, free + scripts);
+    int updates = free > 0 ? 0 : (int) ops.stream().takeWhile(IdQueue::canStepBack).count();
+    int taken = Math.max(1, free + updates);
     if (taken >= ops.size()) {
-      return new Turn(part, scripts > 0);
+      return new Turn(part, updates > 0);
     }
     reservations.join(ops.subList(taken, ops.size()), contender.router());
-    return new Turn(part.carrying(ops.subList(0, taken)), scripts > 0);
+    return new Turn(part.carrying(ops.subList(0, taken)), updates > 0);
+  }
+
+  /** One that found no listing would take a conflict with none for its confirmation. */
+  private static boolean canStepBack(WriteOp op) {
+    return op.fields() != null && op.retries() && !op.findsNoListing();
   }
 
   void book(Booking booking, Reservations.Router router) {

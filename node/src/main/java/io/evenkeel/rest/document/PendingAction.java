@@ -235,7 +235,7 @@ final class PendingAction {
 
   /** See {@link Reservation#family}. Equal updates commute, and a leader runs scripts again. */
   long family() {
-    if (!isUpdate() || !mayRerun() || keepsLosing()) {
+    if (!isUpdate() || !mayRerun() || lostRaces > 1) {
       return Reservation.ALONE;
     }
     return onlyAdds ? Reservation.ADDING : hashOfBody();

@@ -69,6 +69,34 @@ class RacingUpdatesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {SET, NOOP})
+  void andNotBesideAFeedWithExternalVersions(String update) {
+    String feed = PUT.replace("/1", "/1?version_type=external&version=#000");
+    play(
+        () -> {
+          var random = new Random(1);
+          List<Sent> sent = race(Caller.LOCAL, () -> random.nextBoolean() ? feed : update);
+
+          assertThat(sent).extracting(each -> each.answer.get().status()).isSubsetOf(200, 409);
+        });
+  }
+
+  @Test
+  void andNotAmongEqualUpdatesThatShareCommits() {
+    play(
+        () -> {
+          var sent = new ArrayList<Sent>();
+          for (int n = 1; n <= 400; n++) {
+            String request = n % 25 == 0 ? PUT.replace("#", String.valueOf(n)) : NOOP;
+            sent.add(new Sent(run.world.nowNanos(), run.send(n % 3, Caller.LOCAL, request)));
+            run.world.runFor(Duration.ofMillis(4));
+          }
+
+          assertAcknowledged(sent);
+        });
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, 0", "false, 0", "false, 1"})
   void moreUpdatesThanAnIdCanTakeDoNotSlowAFeed(boolean equal, int feedsRouter) {
     play(
