@@ -15,4 +15,4 @@ Kind: other promise
 
 **Test.** `LastingServiceTest.aPointInTimeByScoreLastsForItsKeepAliveHoweverOftenTheCountsChange`. `soItDoesForASearchThatHasHadNoPage` is expected to fail.
 
-**Cost.** A page by score is parsed twice more, or four times with facets. It does not wait for the keepers.
+**Cost.** A page by score is parsed four times more, or five with facets that have words of their own. It does not wait for the keepers.

@@ -49,6 +49,18 @@ public final class Extract {
     return rare == null ? spelled : RARE_CODEC.encodeAfter(spelled, rare);
   }
 
+  /** A hash of the fields and terms that the parsing asks for, when it knows no count. */
+  public static long hashOfWords(Consumer<TermStatistics> parsing) {
+    var asked = new Asked(Statistics.NONE, new TreeMap<>());
+    parsing.accept(asked);
+    long hash = 0;
+    for (var field : asked.byField.entrySet()) {
+      hash = 31 * hash + Hashes.of(field.getKey());
+      hash = 31 * hash + field.getValue().stream().mapToLong(Hashes::of).sum();
+    }
+    return hash;
+  }
+
   /** Throws a {@link MalformedException} for bytes that hold no possible counts. */
   public static Statistics read(byte[] packed) {
     var in = new ByteReader(packed);

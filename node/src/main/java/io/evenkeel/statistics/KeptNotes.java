@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,16 +181,27 @@ public final class KeptNotes {
   public CompletableFuture<Outcome> rememberUnder(
       long token, String name, long sinceMillis, byte[] note) {
     String key = NoteFile.key(LASTING + name, sinceMillis);
-    return remember(
-        key,
-        note,
-        keeper -> calls.call(keeper.address(), new Recall(token, key, note), TIMEOUT),
-        false);
+    return remember(key, note, () -> recall(token, key, note), false);
+  }
+
+  /** What {@link #rememberUnder} would say to a note of a new kind. It leaves none. */
+  public CompletableFuture<Outcome> recallUnder(long token, String name, long sinceMillis) {
+    String key = NoteFile.key(LASTING + name, sinceMillis);
+    return own.get(key) != null
+        ? completedFuture(Outcome.KEY_TAKEN)
+        : recall(token, key, new byte[0]);
+  }
+
+  /** It hears every keeper out, since most may have just returned, and lack the latest notes. */
+  private CompletableFuture<Outcome> recall(long token, String key, byte[] note) {
+    List<ServerInfo> all = keepers.now();
+    var recall = new Recall(token, key, note);
+    return poll(all, all.size(), note, keeper -> calls.call(keeper.address(), recall, TIMEOUT));
   }
 
   /** Leaves a note in memory. This router has it even if no keeper does. */
   public CompletableFuture<Outcome> remember(String key, byte[] note) {
-    return remember(key, note, keeper -> ask(keeper, key), true);
+    return remember(key, note, () -> poll(keepers.now(), note, keeper -> ask(keeper, key)), true);
   }
 
   private CompletableFuture<Known> ask(ServerInfo keeper, String key) {
@@ -200,15 +212,12 @@ public final class KeptNotes {
    * The keepers are first asked for a new key, since one that has restarted would take any note.
    */
   private CompletableFuture<Outcome> remember(
-      String key,
-      byte[] note,
-      Function<ServerInfo, CompletableFuture<Known>> asking,
-      boolean evenAlone) {
+      String key, byte[] note, Supplier<CompletableFuture<Outcome>> asking, boolean evenAlone) {
     byte[] known = own.get(key);
     CompletableFuture<Outcome> asked =
         known != null
             ? completedFuture(Arrays.equals(known, note) ? Outcome.KEPT : Outcome.KEY_TAKEN)
-            : poll(keepers.now(), note, asking);
+            : asking.get();
     return asked
         .thenCompose(
             outcome ->
@@ -223,16 +232,24 @@ public final class KeptNotes {
             });
   }
 
-  /** Completes once a keeper has another note, most have none, or all have been tried. */
   private CompletableFuture<Outcome> poll(
       List<ServerInfo> all, byte[] note, Function<ServerInfo, CompletableFuture<Known>> call) {
+    return poll(all, all.size() / 2 + 1, note, call);
+  }
+
+  /** Completes once a keeper has another note, enough have none, or all have been tried. */
+  private CompletableFuture<Outcome> poll(
+      List<ServerInfo> all,
+      int enough,
+      byte[] note,
+      Function<ServerInfo, CompletableFuture<Known>> call) {
     var outcome = new CompletableFuture<Outcome>();
     var agreed = new AtomicInteger();
     Consumer<Known> heard =
         reply -> {
           if (reply.note != null && !Arrays.equals(reply.note, note)) {
             outcome.complete(Outcome.KEY_TAKEN);
-          } else if (agreed.incrementAndGet() > all.size() / 2) {
+          } else if (agreed.incrementAndGet() >= enough) {
             outcome.complete(Outcome.KEPT);
           }
         };

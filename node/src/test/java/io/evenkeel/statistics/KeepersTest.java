@@ -303,6 +303,29 @@ class KeepersTest {
     }
   }
 
+  /** The two that missed it stand for keepers that have just returned. */
+  @Test
+  void aNoteThatOneKeeperHasIsNotOutvoted() {
+    raiseTheLevel();
+    KeptNotes first = newRoutersNotes();
+    KeptNotes second = newRoutersNotes();
+    long token = awaited(first.token()).orElseThrow();
+    world.runFor(Duration.ofSeconds(3));
+    world.filter((from, to, _) -> from.host().startsWith("router") && !to.equals(nodes[0].self()));
+    CompletableFuture<KeptNotes.Outcome> left = first.rememberUnder(token, "key", 0, NOTE);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(left).isCompletedWithValue(KeptNotes.Outcome.KEPT);
+    world.filter((_, _, _) -> false);
+
+    nodes[0].pause();
+    CompletableFuture<KeptNotes.Outcome> other =
+        second.rememberUnder(token, "key", 0, new byte[] {9});
+    world.runFor(Duration.ofSeconds(1));
+    nodes[0].resume();
+
+    assertThat(awaited(other)).isEqualTo(KeptNotes.Outcome.KEY_TAKEN);
+  }
+
   private void raiseTheLevel() {
     maps.apply(maps.current().raising(FeatureLevel.NEWEST));
     Stream.of(nodes).forEach(node -> node.level().raise(FeatureLevel.NEWEST));
@@ -360,7 +383,7 @@ class KeepersTest {
     listings[1]++;
     IntStream.range(0, SERVERS).forEach(this::boot);
     int leap = Math.floorMod(newRouter().newest().version() - last, (1 << 24) - 1);
-    assertThat(leap).isGreaterThan(1 << 16);
+    assertThat(leap).isBetween(1 << 16, 1 << 19);
     assertThat(leap % Statistics.VERSION_STRIDE).isOne();
   }
 

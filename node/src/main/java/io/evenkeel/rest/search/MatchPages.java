@@ -1,5 +1,6 @@
 package io.evenkeel.rest.search;
 
+import static io.evenkeel.query.SearchParser.QUERY_PARAMETERS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -92,33 +93,41 @@ record MatchPages(
                   : forPages(parser).count(NO_LISTING, Map.of());
             },
             null);
-    var fixed =
-        new MatchPages(
-            searcher,
-            purpose,
-            index,
-            nowMillis,
-            body,
-            parameters,
-            aliases,
-            Objects.requireNonNull(found.get()));
+    MatchPages fixed = withExpansions(Objects.requireNonNull(found.get()));
     var _ = fixed.check();
     return fixed;
   }
 
-  /** The same without those keys of its body and parameters. */
-  MatchPages without(List<String> keys) {
-    var rest = new TreeMap<>(parameters);
-    keys.forEach(rest::remove);
-    return new MatchPages(
-        searcher,
-        purpose,
-        index,
-        nowMillis,
-        body.deepCopy().remove(keys),
-        rest,
-        aliases,
-        expansions);
+  MatchPages withExpansions(List<Expansions.Known> known) {
+    return new MatchPages(searcher, purpose, index, nowMillis, body, parameters, aliases, known);
+  }
+
+  /** What all pages of this search share: the part that chooses its hits and their order. */
+  MatchPages hitsAlone() {
+    var chosen = new TreeMap<>(parameters);
+    chosen.keySet().removeIf(name -> !name.equals("sort") && !QUERY_PARAMETERS.contains(name));
+    ObjectNode hits = body.deepCopy();
+    hits.retain("query", "post_filter", "min_score", "slice", "sort").put("size", 1);
+    return new MatchPages(searcher, purpose, index, nowMillis, hits, chosen, aliases, expansions);
+  }
+
+  /**
+   * Tells this search from others, on any of its pages. It is made of what was asked for, and of
+   * nothing that a write changes.
+   */
+  long identity() {
+    MatchPages hits = hitsAlone();
+    sortKeys(hits.body); // A script's parameters are in the plan as they were written.
+    return hits.withExpansions(List.of()).meaningIn(index);
+  }
+
+  private static void sortKeys(JsonNode json) {
+    json.forEach(MatchPages::sortKeys);
+    if (json instanceof ObjectNode object) {
+      var sorted = new TreeMap<String, JsonNode>();
+      object.forEachEntry(sorted::put);
+      object.removeAll().setAll(sorted);
+    }
   }
 
   /** The aliases if the search asks for them, and otherwise none. */

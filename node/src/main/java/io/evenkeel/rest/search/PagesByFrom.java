@@ -1,10 +1,8 @@
 package io.evenkeel.rest.search;
 
+import io.evenkeel.rest.search.PageNotes.Kind;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.search.SearchResult;
-import io.evenkeel.statistics.KeptNotes;
-import java.util.Arrays;
-import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
@@ -16,20 +14,15 @@ import java.util.function.Supplier;
  * so only one of the two may be given. The keepers note which came first, and the other is refused.
  * Every method blocks.
  *
- * @param token the {@link KeptNotes#token} at the start of the point in time
- * @param key names the point in time and the search
+ * @param search its {@link MatchPages#identity}
  * @param byPosition runs the search with gaps
  * @param filled runs it without
  */
 record PagesByFrom(
-    KeptNotes notes,
-    OptionalLong token,
-    long startMillis,
-    String key,
+    PageNotes notes,
+    long search,
     Supplier<SearchResult> byPosition,
     Supplier<SearchResult> filled) {
-  private static final byte[] FILLED = {1};
-  private static final byte[] LATER = {2};
   private static final String LEFT =
       "a listing of this point in time was deleted or stopped matching before its page was read, or so many searches have been paged since that this cannot be ruled out";
 
@@ -40,31 +33,23 @@ record PagesByFrom(
     long positions = page.merged().total() - from;
     boolean whole = page.page().size() >= Math.min(size, positions);
     if (from == 0 && !whole) {
-      requireOnly(FILLED);
+      requireOnly(Kind.FILLED);
       return filled.get();
-    } else if (from > 0 && positions > 0) {
+    } else if (from > 0 && size > 0 && positions > 0) {
       if (!whole && positions > size) {
         throw refusal(LEFT);
       }
-      requireOnly(LATER);
+      requireOnly(Kind.PLAIN);
     }
     return page;
   }
 
-  private void requireOnly(byte[] kind) {
-    if (token.isEmpty()) {
-      // A router of release 0.3.0 may give other pages, and neither reads nor leaves a note.
-      if (Arrays.equals(kind, FILLED)) {
-        throw refusal(LEFT);
-      }
-      return;
-    }
-    switch (notes.rememberUnder(token.getAsLong(), key, startMillis, kind).join()) {
-      case KEPT -> {}
-      case KEY_TAKEN -> throw refusal(LEFT);
-      case NO_KEEPER ->
-          throw ApiException.unanswered(
-              "no server that knows which pages of this point in time were read has answered, so [from] might repeat listings. Try again, or go on with [search_after]");
+  private void requireOnly(Kind kind) {
+    // A router of release 0.3.0 fills no page, and neither reads nor leaves a note.
+    boolean alone =
+        notes.areKept() ? notes.leave(Long.toHexString(search), kind).join() : kind == Kind.PLAIN;
+    if (!alone) {
+      throw refusal(LEFT);
     }
   }
 

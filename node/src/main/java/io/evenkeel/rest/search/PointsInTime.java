@@ -137,10 +137,23 @@ public record PointsInTime(Searcher searcher) {
     Scrolls.keepUnmappedSorts(body, atStart(index, id).schema());
     var parameters = new HashMap<>(request.params().values());
     parameters.keySet().retainAll(SearchParser.PARAMETERS);
-    var matches =
-        new MatchPages(
-                searcher.paidBy(request), Purpose.SCROLL, index, id.nowMillis(), body, parameters)
-            .expanded();
+    var notes =
+        new PageNotes(
+            scrolls().ids().notes(),
+            place.has(TOKEN) ? OptionalLong.of(place.get(TOKEN).asLong()) : OptionalLong.empty(),
+            PinnedCursor.viewOf(place).orElseThrow(),
+            id.nowMillis());
+    MatchPages matches =
+        new FirstExpansions(notes, request.caller().user())
+            .applyTo(
+                new MatchPages(
+                        searcher.paidBy(request),
+                        Purpose.SCROLL,
+                        index,
+                        id.nowMillis(),
+                        body,
+                        parameters)
+                    .expanded());
     SearchRequest search = SearchEndpoints.reserved(request, matches.check());
     Statistics weights =
         new StartWeights(searcher.service().weights(), place.path(STATISTICS).asInt()).of(matches);
@@ -159,12 +172,8 @@ public record PointsInTime(Searcher searcher) {
     SearchResult page =
         byFrom
             ? new PagesByFrom(
-                    scrolls().ids().notes(),
-                    place.has(TOKEN)
-                        ? OptionalLong.of(place.get(TOKEN).asLong())
-                        : OptionalLong.empty(),
-                    id.nowMillis(),
-                    "%x %x".formatted(view.id(), matches.meaningIn(index)),
+                    notes,
+                    matches.identity(),
                     () -> page(matches, weights, view, true, request.permit()),
                     filled)
                 .page()

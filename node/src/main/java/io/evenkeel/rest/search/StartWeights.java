@@ -3,9 +3,6 @@ package io.evenkeel.rest.search;
 import io.evenkeel.search.CursorWeights;
 import io.evenkeel.statistics.Extract;
 import io.evenkeel.statistics.Statistics;
-import io.evenkeel.wire.Hashes;
-import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,31 +10,29 @@ import org.jspecify.annotations.Nullable;
  * each page leaves them the {@link Extract} that its search needs. Every method blocks.
  */
 record StartWeights(CursorWeights weights, int version) {
-  private static final List<String> PAGING = List.of("search_after", "from", "size");
-
-  /** Many clients ask for these with the first page alone. */
-  private static final List<String> TOTALS = List.of("track_total_hits", "aggs", "aggregations");
-
   /** Null if no term's weight matters. Throws a 404 if they are no longer kept. */
   @Nullable Statistics of(MatchPages page) {
     if (page.weights() == null) {
       return null;
     }
-    MatchPages search = page.without(PAGING);
-    Optional<Statistics> whole = weights.ofVersion(page.index().info(), version).join();
-    Statistics found = whole.orElseGet(() -> kept(search));
-    leave(search, found);
-    if (TOTALS.stream()
-        .anyMatch(key -> search.body().has(key) || search.parameters().containsKey(key))) {
-      leave(search.without(TOTALS), found);
+    long search = page.identity();
+    String key = key(search, page);
+    Statistics found =
+        weights.ofVersion(page.index().info(), version).join().orElseGet(() -> kept(key));
+    leave(key, page, found);
+    // Many clients ask for facets with the first page alone.
+    MatchPages hits = page.hitsAlone();
+    String ofHits = key(search, hits);
+    if (!ofHits.equals(key)) {
+      leave(ofHits, hits, found);
     }
     return found;
   }
 
-  private Statistics kept(MatchPages search) {
+  private Statistics kept(String key) {
     return weights
         .notes()
-        .find(key(search))
+        .find(key)
         .join()
         .map(Extract::read)
         .orElseThrow(
@@ -45,12 +40,13 @@ record StartWeights(CursorWeights weights, int version) {
                 CursorWeights.lost("the term statistics of this point in time are no longer kept"));
   }
 
-  private void leave(MatchPages search, Statistics statistics) {
-    var _ = weights.notes().remember(key(search), Extract.of(statistics, search::parse));
+  private void leave(String key, MatchPages page, Statistics statistics) {
+    var _ = weights.notes().remember(key, Extract.of(statistics, page::parse));
   }
 
-  private String key(MatchPages search) {
-    String text = search.body() + " " + search.parameters() + search.meaningIn(search.index());
-    return "weights %d %d %x".formatted(search.index().id(), version, Hashes.of(text));
+  /** An extract answers only what its page asked, so a page that weighs more words has its own. */
+  private String key(long search, MatchPages page) {
+    return "weights %d %d %x %x"
+        .formatted(page.index().id(), version, search, Extract.hashOfWords(page::parse));
   }
 }

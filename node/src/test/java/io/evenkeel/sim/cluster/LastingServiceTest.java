@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 
 /** What a client has begun to use goes on working, with no operator's help. */
 class LastingServiceTest {
+  private static final String COOK = "'query': {'match': {'title': 'cook'}}";
+
   @Test
   @KnownBug(value = "seal-outlasts-the-coordinators", failsAt = "the write to the index")
   void anIndexTakesWritesAfterItsDeletionFailedWithTheCoordinators() {
@@ -49,16 +51,25 @@ class LastingServiceTest {
 
   @Test
   void aPointInTimeByScoreLastsForItsKeepAliveHoweverOftenTheCountsChange() {
-    pageAfterManyCounts("cook");
+    pageAfterManyCounts(COOK, COOK);
   }
 
   @Test
   @KnownBug(value = "point-in-time-outlives-its-counts", failsAt = "the next page")
   void soItDoesForASearchThatHasHadNoPage() {
-    pageAfterManyCounts("cook chef");
+    pageAfterManyCounts(COOK, COOK.replace("cook", "cook chef"));
   }
 
-  private static void pageAfterManyCounts(String laterWords) {
+  @Test
+  void soItDoesThoughTheNextPageHasOtherOptionsAndAWordHasANewSpelling() {
+    String query =
+        "'query': {'match': {'title': {'query': 'cook', 'fuzziness': 1, 'max_expansions': 10}}}";
+    pageAfterManyCounts(
+        query + ", 'aggs': {'vets': {'filter': {'match': {'title': 'vet'}}}}",
+        "'track_total_hits': false, 'version': true, " + query);
+  }
+
+  private static void pageAfterManyCounts(String first, String later) {
     play(
         3,
         3,
@@ -67,8 +78,8 @@ class LastingServiceTest {
           words.refresh();
           JsonNode id = words.ask("POST /a/_search/point_in_time?keep_alive=12h").path("pit_id");
           String page =
-              "POST /_search {'pit': {'id': %s}, 'query': {'match': {'title': 'cook'}}, 'size': 2, 'sort': ['_score', '_id']"
-                  .formatted(id);
+              "POST /_search {'pit': {'id': %s}, %s, 'size': 2, 'sort': ['_score', '_id']"
+                  .formatted(id, first);
           String next =
               page
                   + ", 'search_after': %s}"
@@ -76,12 +87,12 @@ class LastingServiceTest {
           assertThat(words.ask(next).findValuesAsText("_id")).containsExactly("2", "3");
 
           for (int listing = 4; listing < 270; listing++) {
-            words.write(range(listing, listing + 1), _ -> "vet");
+            words.write(range(listing, listing + 1), _ -> "vet cooks");
             words.ask("POST /a/_refresh");
           }
           words.run().restartRouters(_ -> {});
 
-          Answer answer = words.run().send(0, Caller.LOCAL, next.replace("cook", laterWords)).get();
+          Answer answer = words.run().send(0, Caller.LOCAL, next.replace(first, later)).get();
           assertThat(answer.json().findValuesAsText("_id"))
               .as("the next page: %s", answer)
               .containsExactly("2", "3");

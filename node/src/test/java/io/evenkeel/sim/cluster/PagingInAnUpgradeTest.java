@@ -38,6 +38,22 @@ class PagingInAnUpgradeTest {
         });
   }
 
+  @Test
+  void aWordWhoseTermsMayHaveChangedIsPagedOnlyByACursorWithoutScores() {
+    play(
+        (run, pit) -> {
+          String page =
+              "POST /_search {%s, 'query': {'fuzzy': {'title': {'value': 'night', 'max_expansions': 5}}}, 'size': 2, %s}";
+          String byScore = page.formatted(pit, "'sort': ['_score', '_id']%s");
+          var cursor = run.ok(Caller.LOCAL, byScore.formatted("")).at("/hits/hits/1/sort");
+
+          assertThat(status(run, page.formatted(pit, "'from': 2"))).isEqualTo(404);
+          assertThat(status(run, byScore.formatted(", 'search_after': " + cursor))).isEqualTo(404);
+          assertThat(status(run, page.formatted(pit, "'sort': ['_id'], 'search_after': ['1']")))
+              .isEqualTo(200);
+        });
+  }
+
   private static int status(BackupScript run, String request) {
     return run.send(0, Caller.LOCAL, request).get().status();
   }

@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Points in time and slices, on a simulated cluster with two routers. */
 class PointsInTimeTest {
   private static final int LISTINGS = 60;
+  private static final String FUZZY =
+      "{'match': {'title': {'query': 'nurse', 'fuzziness': 1, 'max_expansions': 10}}}";
 
   private final Random random = new Random(61);
   private BackupScript run;
@@ -122,6 +124,39 @@ class PointsInTimeTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'query': " + FUZZY + ", 'sort': ['_id']",
+        "'query': " + FUZZY + ", 'sort': ['_id'], 'track_scores': true",
+        "'sort': {'_id': 'asc'}, 'track_total_hits': false, 'query': " + FUZZY
+      })
+  void norAfterANewSpellingOrWithOtherOptions(String later) {
+    play(
+        () -> {
+          String pit = open();
+          ok("DELETE /jobs/_doc/0");
+          page(pit, "'query': " + FUZZY + ", 'sort': ['_id'], 'size': 20, 'from': 0");
+          ok("PUT /jobs/_doc/new?refresh {'title': 'nurses'}");
+
+          assertThat(search(pit, later + ", 'size': 20, 'from': 20").status()).isEqualTo(409);
+        });
+  }
+
+  @Test
+  void norWithAScriptsParametersInAnotherOrder() {
+    play(
+        () -> {
+          String pit = open();
+          String search =
+              "'query': {'script': {'script': {'source': 'doc.n.value < params.a + params.b', 'params': {%s}}}}, 'sort': ['_id'], 'size': 20, 'from': %d";
+          ok("DELETE /jobs/_doc/0");
+          page(pit, search.formatted("'a': 50, 'b': 60", 0));
+
+          assertThat(search(pit, search.formatted("'b': 60, 'a': 50", 20)).status()).isEqualTo(409);
+        });
+  }
+
   @Test
   void norIsTheFirstFilledFromAPageThatHasBeenRead() {
     play(
@@ -143,11 +178,7 @@ class PointsInTimeTest {
           String search = "'sort': ['_id'], 'size': 20, 'from': ";
           ok("DELETE /jobs/_doc/0");
           List<String> first = ids(page(pit, search + 0));
-          run.cluster.routers.forEach(RouterProcess::kill);
-          run.cluster.servers.forEach(ServerProcess::kill);
-          run.cluster.servers.forEach(ServerProcess::start);
-          run.cluster.routers.forEach(RouterProcess::startIfDown);
-          run.pass(20);
+          restartEveryNode();
 
           Answer second = search(pit, search + 20);
 
@@ -181,6 +212,38 @@ class PointsInTimeTest {
 
           assertThat(second.status()).isIn(200, 404, 409);
           assertThat(ids(second.json())).as("the second page").doesNotContainAnyElementsOf(first);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSpellingThatIsGoneMovesNoListingToAnEarlierPage(boolean restart) {
+    play(
+        () -> {
+          ok("PUT /jobs/_doc/0?refresh {'title': 'nurses'}");
+          String pit = open();
+          String search = "'query': " + FUZZY + ", 'sort': ['_id'], 'size': 30, 'from': ";
+          var seen = new ArrayList<>(ids(page(pit, search + 0)));
+          ok("DELETE /jobs/_doc/0?refresh");
+          if (restart) {
+            restartEveryNode();
+            assertThat(search(pit, search + 30).toString()).contains("404", "max_expansions");
+          } else {
+            run.restartRouters(_ -> {});
+            seen.addAll(ids(page(pit, search + 30)));
+            assertThat(seen).hasSize(LISTINGS).doesNotHaveDuplicates();
+          }
+        });
+  }
+
+  @Test
+  void aWindowUnderTheDefaultSizeAllowsASearchByScore() {
+    play(
+        () -> {
+          ok("PUT /jobs/_settings {'max_result_window': 5}");
+
+          assertThat(ids(page(open(), "'query': {'match': {'title': 'nurse'}}, 'size': 3")))
+              .hasSize(3);
         });
   }
 
@@ -357,6 +420,14 @@ class PointsInTimeTest {
                       .status())
               .isEqualTo(400);
         });
+  }
+
+  private void restartEveryNode() {
+    run.cluster.routers.forEach(RouterProcess::kill);
+    run.cluster.servers.forEach(ServerProcess::kill);
+    run.cluster.servers.forEach(ServerProcess::start);
+    run.cluster.routers.forEach(RouterProcess::startIfDown);
+    run.pass(20);
   }
 
   private String open() {
