@@ -5,6 +5,7 @@ import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,32 @@ class BusyIdTest {
     rig.restartAll(1);
     assertThat(rig.get("claiming")).isEqualTo(versions.lastEntry().getValue());
     assertThat(rig.stored(0, "claiming").version()).isEqualTo(versions.lastKey());
+  }
+
+  /** Commits take 0.9 s here, and a write may have to wait for the one that is under way. */
+  @Test
+  @KnownBug(value = "full-leader-backs-up-a-busy-id", failsAt = "the waits")
+  void inASlowGroupItsWritesWaitForTwoCommitsAtMost() {
+    List<DocumentClient> routers =
+        IntStream.range(0, 30).mapToObj(n -> rig.router("more-" + n, MemoryBudget.ofHeap())).toList();
+    rig.run(1);
+    routers.forEach(router -> rig.await(router.write(List.of(rig.op("a", "first")))));
+    IntStream.range(0, 3).forEach(each -> rig.server(each).index().lagBy(Duration.ofMillis(900)));
+    var millis = new ArrayList<Long>();
+
+    for (int n = 0; n < 300; n++) {
+      DocumentClient router = routers.get(rig.world.random().nextInt(routers.size()));
+      WriteOp edit = rig.op("a", "v" + n, new Condition.External(n + 100, false));
+      long sentNanos = rig.world.nowNanos();
+      router
+          .write(List.of(edit.arrived(new WriteOp.Arrival(rig.nowNanos(router), false))))
+          .thenRun(() -> millis.add((rig.world.nowNanos() - sentNanos) / Timing.MILLI));
+      rig.run(0.03);
+    }
+    rig.run(10);
+
+    assertThat(millis).hasSize(300);
+    assertThat(millis).as("the waits, in simulated time").allMatch(each -> each < 2_000);
   }
 
   @ParameterizedTest

@@ -98,6 +98,26 @@ class TimedCoversTest extends CoversTest {
   }
 
   @Test
+  void aPairsLeaderThatIsOnlySlowHoldsASearchNoLongerThanItself() {
+    String id = rig.putAt(first, "one");
+    rig.kill(second);
+    rig.run(15);
+    rig.server(leader).index().stall(false);
+    edit(id);
+    rig.server(leader).node().pause();
+    var insisting = rig.search(first, id);
+    rig.run(0.07);
+
+    var next = rig.search(first, id);
+    rig.run(0.01);
+    rig.server(leader).node().resume();
+    rig.run(0.05);
+
+    assertThat(insisting).isCompletedWithValue("two");
+    assertThat(next).isCompletedWithValue("two");
+  }
+
+  @Test
   @KnownBug(value = "one-of-two-copies-makes-searches-partial", failsAt = "into the edit")
   void soDoesItsLeaderWheneverTheFollowerFallsSilent() {
     for (int micros = 0; micros < 8000; micros += 250) {

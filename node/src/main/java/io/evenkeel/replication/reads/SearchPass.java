@@ -2,6 +2,7 @@ package io.evenkeel.replication.reads;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.replication.ShareGuard;
+import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.DueWaits;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
@@ -66,13 +67,16 @@ final class SearchPass implements ShareGuard.Pass {
                 whenDue(copy, copy.searches().early(share, shown.of(copy.group())))));
   }
 
-  /** If the due time is known, the asker waits for it, while other servers' answers come. */
+  /**
+   * If the edit has its step, the asker waits for it, while other servers' answers come. A later
+   * time is that of a member that insists, and a step may yet bring it forward.
+   */
   private CompletableFuture<Boolean> whenDue(Standing copy, long position) {
     if (position == 0) {
       return ShareGuard.YES;
     }
     Long dueIn = copy.timetable().mayShowIn(position);
-    if (dueIn == null) {
+    if (dueIn == null || dueIn > Timing.promise(Timing.LONGEST_NOTICE)) {
       return host.onLoop(() -> copy.dueWaits().await(position, DueWaits.Reader.SEARCH));
     }
     long nanos = host.now() + dueIn;
