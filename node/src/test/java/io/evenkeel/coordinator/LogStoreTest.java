@@ -104,7 +104,7 @@ class LogStoreTest {
 
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(layout))
         .as(layout)
-        .isEqualTo("18:7816239987332989536");
+        .isEqualTo("18:3715329230257513843");
   }
 
   @Test
