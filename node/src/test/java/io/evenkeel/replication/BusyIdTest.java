@@ -99,7 +99,9 @@ class BusyIdTest {
   @KnownBug(value = "full-leader-backs-up-a-busy-id", failsAt = "the waits")
   void inASlowGroupItsWritesWaitForTwoCommitsAtMost() {
     List<DocumentClient> routers =
-        IntStream.range(0, 30).mapToObj(n -> rig.router("more-" + n, MemoryBudget.ofHeap())).toList();
+        IntStream.range(0, 30)
+            .mapToObj(n -> rig.router("more-" + n, MemoryBudget.ofHeap()))
+            .toList();
     rig.run(1);
     routers.forEach(router -> rig.await(router.write(List.of(rig.op("a", "first")))));
     IntStream.range(0, 3).forEach(each -> rig.server(each).index().lagBy(Duration.ofMillis(900)));
