@@ -135,6 +135,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A held-up write took a later date, and undid a later delete](pipelined-request-redates-a-write.md) | Fixed |
 | [A power cut after a command's success left empty certificates, or no export](power-cut-after-success.md) | Fixed |
 | [Query strings and `multi_match` found other listings than OpenSearch's](query-string-differences.md) | Fixed |
+| [A feed's recorded id field was lost, or went to another feed](recorded-ids-go-to-the-wrong-feed.md) | Fixed |
+| [One feed's record of rows and names misread another, and one odd element changed all listings](recorded-xml-goes-to-the-wrong-feed.md) | Fixed |
 | [A reindex followed its destination alias after it had started](reindex-follows-a-moved-alias.md) | Fixed |
 | [A reindex's copy superseded the write that it had missed](reindex-supersedes-a-write-that-it-missed.md) | Fixed |
 | [`load` went back to `company:id` if one job's guid happened to equal it](reload-takes-the-company-id-by-coincidence.md) | Fixed |
@@ -196,6 +198,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A deletion that waits takes the writes that are acknowledged meanwhile](waiting-deletion-takes-later-writes.md) | Fixed |
 | [`declare-lost` accepted a running holder with a sound copy](waiting-holder-passes-for-lost.md) | Fixed |
 | [A normalizer removed a wildcard's stars, so a delete by query removed the wrong listing](wildcard-loses-its-stars.md) | Fixed |
+| [A workbook's 2026-0017 replaced the different listing 17](workbook-code-replaces-another-listing.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |
 | [A given-up write that waits for the coordinators follows a delete](write-waiting-for-a-field-follows-a-delete.md) | Fixed |
 | [A write followed an index, and not the name that its client gave](writer-forgets-the-alias.md) | Fixed |
@@ -204,28 +207,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [A copy of a cluster that shares its repository can supply a third cluster's restore](copy-supplies-a-third-clusters-restore.md) | Open |
-| [A dump whose ids have a backslash is doubled by its first load after 0.2.0](dump-ids-change-after-upgrade.md) | Open |
-| [A database's text dump loses the quotes around a value](dump-loses-its-quotes.md) | Open |
-| [An XML feed's text is garbled with no warning](feed-text-is-garbled-silently.md) | Open |
-| [Pages by `from` in a point in time can repeat listings](filled-first-page-repeats-after-restarts.md) | Partly fixed |
+| [A copy of a cluster that shares its repository can supply a third cluster's restore](copy-supplies-a-third-clusters-restore.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
-| [An XML feed that groups its jobs is loaded as one listing for each group](grouped-feed-loads-its-groups.md) | Open |
-| [HTML in an XML description becomes an object, or is escaped in part](html-in-a-feed-is-misread.md) | Open |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
-| [`load` ignores `dynamic_templates`](load-overrides-dynamic-templates.md) | Open |
-| [A workbook's time past midnight is loaded as a date in 1900](night-shift-ends-in-1900.md) | Open |
+| [A notice that has every key of the listings loads as one](notice-with-every-key-loads.md) | Open |
 | [An index from before 0.3.0 misses plurals under `jobs` until it is redefined](old-index-misses-plurals.md) | Open |
-| [One odd job turns an XML object into markup in all listings](one-job-turns-objects-into-markup.md) | Open |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
-| [A moment is restored with an old mapping if only late servers dated the change](paused-server-misdates-a-change.md) | Partly fixed |
-| [Which XML element gets a field's name depends on the order of the listings](prefixed-fields-swap-names.md) | Open |
-| [After most servers had died, scores came from the survivor's listings alone](survivor-publishes-partial-counts.md) | Partly fixed |
-| [A workbook's row of totals, or a banner, is stored as a listing](totals-row-loads-as-a-listing.md) | Open |
-| [Formulas that were never calculated are loaded as 0](uncalculated-formulas-load-as-zero.md) | Open |
-| [A workbook's postcodes, telephone numbers and references lose digits](workbook-codes-lose-their-zeros.md) | Open |
-| [A workbook's error cell is known only by its spelling](workbook-errors-go-by-spelling.md) | Open |
-| [An XML export of a database loads its other tables as listings](xml-dump-loads-other-tables.md) | Open |
 | [While a server is away, edits and deletes change no weight](absent-server-freezes-weights.md) | Fixed |
 | [While a server is away, growth publishes term counts that lack its listings](absent-server-skews-scores.md) | Fixed |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
@@ -263,13 +250,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Dotted keys made several values of one range or completion](dotted-bounds-match-every-value.md) | Fixed |
 | [An update by dotted keys left a listing at its old place too](dotted-update-keeps-the-old-point.md) | Fixed |
 | [`drain --wait` said that a full server held nothing, and never ended for a dead one](drain-wait.md) | Fixed |
+| [A dump whose ids have a backslash is doubled by its first load after 0.2.0](dump-ids-change-after-upgrade.md) | Fixed |
+| [A database's text dump loses the quotes around a value](dump-loses-its-quotes.md) | Fixed |
 | [Editing a listing's weight made the best completion vanish](edits-drop-completions.md) | Fixed |
 | [A low `max_expansions` chose the wrong terms](expansions-came-from-statistics.md) | Fixed |
 | [An early timeout made a router drop listings from later answers](expired-search-corrupts-router.md) | Fixed |
 | [Under an expiry feed, a search came back short and named healthy servers](expiry-empties-a-page.md) | Fixed |
 | [Facets showed an older version than the hits, and than the client's own edit](facets-show-older-versions.md) | Fixed |
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
+| [An XML feed's text is garbled with no warning](feed-text-is-garbled-silently.md) | Fixed |
 | [A few servers could confirm a router's old map](few-servers-confirm-an-old-map.md) | Fixed |
+| [Pages by `from` in a point in time can repeat listings](filled-first-page-repeats-after-restarts.md) | Fixed |
 | [A client that kept the first scroll id got one page for ever](first-scroll-id-never-ends.md) | Fixed |
 | [Edits that were folded together took their versions out of order](folded-edits-out-of-order.md) | Fixed |
 | [A moment whose definitions were forgotten got later ones](forgotten-definitions-are-guessed.md) | Fixed |
@@ -280,10 +271,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A `now` that was rounded up for scores decided matches](future-now-decides-matches.md) | Fixed |
 | [Health was green while a whole zone was down](green-with-a-zone-down.md) | Fixed |
 | [Health was green when every group had lost its third copy](green-with-two-copies.md) | Fixed |
+| [An XML feed that groups its jobs is loaded as one listing for each group](grouped-feed-loads-its-groups.md) | Fixed |
 | [A cluster that grew to three machines and lost one was green with two copies](grown-cluster-green-with-two-copies.md) | Fixed |
 | [A text cut inside an emoji could not be found](half-emoji-hides-listing.md) | Fixed |
 | [A heading took the field that a later one spelled exactly](heading-takes-anothers-field.md) | Fixed |
 | [A delete by query that was held up counted earlier writes as conflicts](held-by-query-reports-false-conflicts.md) | Fixed |
+| [HTML in an XML description becomes an object, or is escaped in part](html-in-a-feed-is-misread.md) | Fixed |
 | [A hybrid search's `post_filter` narrowed its facets](hybrid-post-filter-narrows-facets.md) | Fixed |
 | [A range ignored `include_lower` after `gt`](include-lower-is-ignored.md) | Fixed |
 | [A collapsed search showed one version of a listing and counted another](inner-hits-disagree-with-facets.md) | Fixed |
@@ -301,7 +294,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` dropped a dump's text `\N`, and loaded a notice that had an id](load-drops-a-text-and-keeps-a-notice.md) | Fixed |
 | [`load` reported success although servers had not confirmed its refresh](load-ignores-its-refresh.md) | Fixed |
 | [`load` misread escapes, codes, zones, calendars and notices](load-misreads-escapes-codes-and-dates.md) | Fixed |
+| [`load` took hidden rows, and misread three kinds of cell](load-misreads-four-kinds-of-cell.md) | Fixed |
 | [`load` misread a few odd numbers](load-misreads-odd-numbers.md) | Fixed |
+| [`load` ignores `dynamic_templates`](load-overrides-dynamic-templates.md) | Fixed |
 | [`load` replaced a template's fields with its guesses](load-overrides-template.md) | Fixed |
 | [`load` emptied a template's filtered alias](load-overrides-the-template.md) | Fixed |
 | [`load` typed no field inside a nested object](load-skips-inner-types.md) | Fixed |
@@ -324,11 +319,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A negated word on unmapped fields dropped every listing](negation-on-an-unmapped-field.md) | Fixed |
 | [A new field made a point in time end early, or repeat listings](new-field-cuts-a-point-in-time-short.md) | Fixed |
 | [After one zone's loss, a router that starts ranks otherwise than one that ran on](new-router-scores-by-survivors.md) | Fixed |
+| [A new spelling made a point in time's second page repeat the first](new-spelling-repeats-a-filled-page.md) | Fixed |
+| [A workbook's time past midnight is loaded as a date in 1900](night-shift-ends-in-1900.md) | Fixed |
+| [Nulls in the bulk that mapped a field lost its template's `null_value`](null-beside-a-new-field-loses-its-null-value.md) | Fixed |
 | [Three odd values were misread](odd-values-in-new-spellings.md) | Fixed |
 | [A backup from before the upgrade brought back a deleted index](old-backup-revives-deleted-index.md) | Fixed |
 | [An old map denies an index, and acknowledges a deletion that does not hold](old-map-answers-for-indexes.md) | Fixed |
+| [In a rolling upgrade, a point in time's second page repeated the first](old-router-repeats-a-filled-page.md) | Fixed |
 | [An old snapshot stood in for a later index of its name](old-snapshot-hides-a-deleted-successor.md) | Fixed |
+| [One odd job turns an XML object into markup in all listings](one-job-turns-objects-into-markup.md) | Fixed |
 | [After a group went on from an older disk, a third of its listings were in no search](orphans-after-rollback.md) | Fixed |
+| [Other searches pushed out the note of a filled first page](other-searches-evict-a-pages-note.md) | Fixed |
 | [One index's outage made another's searches partial](outage-of-another-index.md) | Fixed |
 | [A partial answer passed for a complete one while a router waited for a spare](own-relay-left-shares-unnamed.md) | Fixed |
 | [An owner whose poll outlasted its pair showed an older version](owner-trusts-a-poll-across-epochs.md) | Fixed |
@@ -339,11 +340,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A pattern of field names passes over range fields](patterns-pass-over-ranges.md) | Fixed |
 | [A router that was paused through a restore of the map kept a map of its own for good](paused-router-forks-its-map.md) | Fixed |
 | [A paused router counted by an old filter, and refused a valid sort](paused-router-uses-old-definition.md) | Fixed |
+| [A root that returned without a restart brought back its old counts](paused-server-brings-back-old-counts.md) | Fixed |
+| [A moment is restored with an old mapping if only late servers dated the change](paused-server-misdates-a-change.md) | Fixed |
 | [The phrase suggester shows a filler and doubles a word](phrase-suggestions-repeat-words.md) | Fixed |
 | [Under `jobs`, some plurals did not find their singulars](plurals-miss-under-jobs.md) | Fixed |
 | [A point in time that was paged by from skipped a listing after a delete](point-in-time-by-from-skips.md) | Fixed |
 | [With a post_filter, a point in time's facets counted newer listings and lost edited ones](point-in-time-facets-miscount.md) | Fixed |
 | [`load` let a postcode be read as a geohash](postcode-is-read-as-a-geohash.md) | Fixed |
+| [Which XML element gets a field's name depends on the order of the listings](prefixed-fields-swap-names.md) | Fixed |
 | [A radius that just missed the other pole matched it](radius-to-the-other-pole.md) | Fixed |
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
 | [A range facet put listings in the wrong bucket](range-facet-bounds-differ.md) | Fixed |
@@ -353,6 +357,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [The `term` suggester took rare words for misspellings](rare-words-are-corrected.md) | Fixed |
 | [A very rare word weighed too little, so its listing could miss the first place](rare-words-weigh-too-little.md) | Fixed |
 | [On Kubernetes, empty disks founded a second cluster while the tickets lasted](read-only-tickets-found-twice.md) | Fixed |
+| [A recorded dialect garbled a later table](recorded-dialect-garbles-a-quoted-table.md) | Fixed |
 | [`_redefine` built nothing for a filter that was listed in one string](redefine-skips-listed-filter.md) | Fixed |
 | [A redefinition succeeded, and stored listings still lacked fields](redefinition-leaves-fields-unindexed.md) | Fixed |
 | [A field that first comes during a redefinition ignores the new dynamic templates](redefinition-maps-by-the-old-templates.md) | Fixed |
@@ -371,6 +376,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A paused server gave a moment an old mapping and old aliases](returning-server-revives-an-old-definition.md) | Fixed |
 | [A score that had lost its last digit got other weights](rounded-cursor-gets-other-weights.md) | Fixed |
 | [After a restart of the servers, a router that missed a purge keeps the counts from before it](router-declines-true-counts-for-good.md) | Fixed |
+| [A router could rank by a search pipeline's old form after a change was acknowledged](router-ranks-by-an-old-pipeline.md) | Fixed |
 | [After a return to old disks, a router showed lost versions in place of new edits](router-shows-hits-of-a-lost-history.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A scoped user could block another's ids, and learn of hidden fields and listings](scope-gaps-in-ids-and-sources.md) | Fixed |
@@ -400,20 +406,27 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A new Java or Lucene left stale terms in the search index](stale-terms-after-a-new-java.md) | Fixed |
 | [A stopped restore was reported as a success](stopped-restore-reports-success.md) | Fixed |
 | [An old snapshot stood in for an index that was rebuilt before an upgrade](successor-from-before-upgrade-is-hidden.md) | Fixed |
+| [After most servers had died, scores came from the survivor's listings alone](survivor-publishes-partial-counts.md) | Fixed |
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
 | [A third cluster restored a copy's history while the original ran](third-cluster-reads-a-copys-rounds.md) | Fixed |
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
+| [A workbook's row of totals, or a banner, is stored as a listing](totals-row-loads-as-a-listing.md) | Fixed |
 | [Two machines forgot that their clocks had disagreed](two-clocks-forgotten-in-an-outage.md) | Fixed |
 | [Two running copies of a cluster took each other's log](two-copies-share-a-log.md) | Fixed |
 | [Under `jobs`, typing "men" finds managers and no mentor](typing-men-finds-managers.md) | Fixed |
 | [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
+| [Formulas that were never calculated are loaded as 0](uncalculated-formulas-load-as-zero.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
 | [A log from before there were branches was mixed with a later history](unlabelled-log-mixes-histories.md) | Fixed |
 | [An untouched match comes after a scroll's total](untouched-match-is-past-the-total.md) | Fixed |
+| [An upgrade made a type-ahead scroll drop listings](upgrade-reorders-a-type-ahead-scroll.md) | Fixed |
 | [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Fixed |
 | [A word list's first line kept its byte order mark](word-list-keeps-its-mark.md) | Fixed |
+| [A workbook's postcodes, telephone numbers and references lose digits](workbook-codes-lose-their-zeros.md) | Fixed |
+| [A workbook's error cell is known only by its spelling](workbook-errors-go-by-spelling.md) | Fixed |
 | [A write during a restore took the name of its alias](write-during-restore-takes-the-alias.md) | Fixed |
 | [A machine with a wrong clock voted twice](wrong-machine-votes-twice.md) | Fixed |
+| [An XML export of a database loads its other tables as listings](xml-dump-loads-other-tables.md) | Fixed |
 
 ## Security
 
@@ -440,7 +453,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Servers could not restart while another program kept their disk full](k24-full-disk-keeps-servers-down.md) | Partly fixed |
-| [A message of over 128 MiB was dropped by its sender](large-message-is-dropped.md) | Partly fixed |
 | [An index takes no writes if the coordinators fail while it is being deleted](seal-outlasts-the-coordinators.md) | Open |
 | [Reading absent ids ended a router during an upgrade](absent-ids-kill-a-router-in-an-upgrade.md) | Fixed |
 | [One alias request ended every server and router, at every start](alias-ends-the-cluster.md) | Fixed |
@@ -479,6 +491,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A rebuild of many indexes with large listings ran a server out of heap](indexes-analyse-large-listings-at-once.md) | Fixed |
 | [Searches with large scripts, sent one after another, ran servers out of heap](kept-scripts-fill-the-heap.md) | Fixed |
 | [Large examples for `more_like_this` ended a router](large-examples-kill-the-router.md) | Fixed |
+| [A message of over 128 MiB was dropped by its sender](large-message-is-dropped.md) | Fixed |
 | [Redefinitions with a large `_meta` ended a small router](large-meta-ends-a-small-router.md) | Fixed |
 | [One search ran its router out of memory](large-plan-kills-router.md) | Fixed |
 | [Four large searches at once ended every server](large-plans-kill-servers.md) | Fixed |
@@ -590,6 +603,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A listing whose id was once deleted skipped the two-choice rule](relisted-ids-skip-placement.md) | Fixed |
 | [A replaced root gave high caps to a server that had just started](replaced-root-gives-caps.md) | Fixed |
 | [A trending word was dropped from the steered list every minute](riser-is-dropped.md) | Fixed |
+| [A small index beside a large one moves its listings without end](small-index-moves-without-end.md) | Fixed |
 | [Writes waited for seconds when servers joined a tiny index](tiny-index-growth-holds-writes.md) | Fixed |
 | [Edits crawl if their word can only just be levelled](uneven-edits-crawl.md) | Fixed |
 | [A word that a redefinition makes is above 1.3x just after the switch](unlevel-after-a-redefinition.md) | Fixed |
@@ -613,24 +627,21 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [The container files and the unit did not fit their platforms](container-files-miss-their-platforms.md) | Fixed, but never run there |
-| [A copy of a cluster talks to its original, and a server's map can fork](copy-talks-to-its-original.md) | Open |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
+| [A leader whose cores are full lets a busy id's writes back up](full-leader-backs-up-a-busy-id.md) | Open |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Partly fixed |
-| [One of the largest changes can get a 500 on busy cores](largest-change-gets-a-500.md) | Open |
 | [The last of two members holds a search for over half a second](last-of-a-pair-holds-a-search.md) | Partly fixed |
 | [Some moments of a repository's outage are refused](moments-among-scanned-writes.md) | Partly fixed |
 | [A write got a 429 because its group's leader changed while it waited](new-leader-refuses-late-writes.md) | Partly fixed |
-| [After a start on old disks, the newest disks are red too](newest-disks-stay-red.md) | Open |
+| [With two copies, one silent server can make searches partial for seconds](one-of-two-copies-makes-searches-partial.md) | Open |
 | [A large write at a stalled router is refused for its client's previous write](own-last-write-refuses-a-large-one.md) | Open |
-| [`pg_dump`'s SQL is loaded as one listing for each line](pg-dump-loads-its-sql.md) | Open |
-| [Paging by score can end in a 404 before its `keep_alive`](point-in-time-outlives-its-counts.md) | Open |
+| [Paging by score could end in a 404 before its `keep_alive`](point-in-time-outlives-its-counts.md) | Partly fixed |
 | [Racing writes get 429s if each opens a TLS connection to a busy router](racing-puts-on-new-tls-connections.md) | Open |
-| [Updates that race for one field get 429s](racing-updates-are-refused.md) | Open |
+| [Updates that race for one field get 429s](racing-updates-are-refused.md) | Partly fixed |
+| [A few searches are refused at a tenth of the peak](searches-are-refused-far-below-the-peak.md) | Open |
 | [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
-| [An update starves beside another client's writes of its listing](update-starves-beside-a-feed.md) | Partly fixed |
 | [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
-| [An XML element with attributes is text in one file and an object in the next](xml-field-changes-with-the-file.md) | Open |
 | [A power cut just after a failover stops writes for 10 s more](acknowledged-before-the-epoch-is-recorded.md) | Fixed |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
 | [OpenSearch's own mapping of a `search_as_you_type` field is refused](as-you-type-mapping-is-refused.md) | Fixed |
@@ -641,10 +652,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A bulk got 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Fixed |
 | [A router that once fell behind on a busy id refused all writes to it](busy-id-stays-in-429s.md) | Fixed |
 | [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Fixed |
+| [A listing with many updates held up every bulk that named it](busy-listing-stalls-a-feed.md) | Fixed |
 | [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
 | [A closed index stayed closed after nearly all its listings were deleted](closed-index-never-reopens.md) | Fixed |
 | [A completion with sub-fields refused weighted inputs](completion-with-sub-fields-refuses-weights.md) | Fixed |
 | [A changed component broke the templates that use it](component-breaks-its-template.md) | Fixed |
+| [A template was refused for naming a field or an analyzer of another layer](component-is-checked-alone.md) | Fixed |
+| [A copy of a cluster talks to its original, and a server's map can fork](copy-talks-to-its-original.md) | Fixed |
 | [An employer could not replace a listing whose click counter was busy](counter-starves-scoped-writes.md) | Fixed |
 | [Covering a slow server takes requests of its own](covers-take-requests-of-their-own.md) | Fixed |
 | [A router's wrong clock dated a new index](creation-time-is-not-outvoted.md) | Fixed |
@@ -661,6 +675,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A deleted index's log was never closed](deletion-races-the-last-round.md) | Fixed |
 | [A drain beside a dead machine was accepted, and never ended](drain-beside-a-dead-machine-never-ends.md) | Fixed |
 | [A server that was drained while frozen joins again](drain-of-an-absent-server-is-forgotten.md) | Fixed |
+| [The test of a drill waited for a green that lasts a few seconds](drill-test-races-the-red.md) | Fixed |
 | [An earlier reindex stopped a later one](earlier-reindex-stops-a-later-one.md) | Fixed |
 | [An outcome that changed nothing was not judged, and left no stamps](earlier-write-follows-a-404.md) | Fixed |
 | [A change to an index during a failover gave writes a 500](elasticdump-restore-drops-listings.md) | Fixed |
@@ -696,6 +711,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A router never told the keepers a mark again](keepers-not-told-again.md) | Fixed |
 | [Rewriting `snapshots.json` ended a restore](key-change-ends-a-restore.md) | Fixed |
 | [Many large pages at once came back short, and named healthy servers](large-pages-name-healthy-servers.md) | Fixed |
+| [Large changes that cross stop the coordinators, and get a 500](largest-change-gets-a-500.md) | Fixed |
 | [The last machine could declare no server lost](last-machine-takes-no-change.md) | Fixed |
 | [Held-up increments stored a listing that a later delete by query matched](late-increments-pass-delete-by-query.md) | Fixed |
 | [A moment that a late log had yet to reach got a 400](late-log-refuses-for-good.md) | Fixed |
@@ -719,7 +735,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Some requests for a name outside a scope were not refused](names-outside-a-scope-get-no-403.md) | Fixed |
 | [A nested facet or sort was refused if one of several indexes lacked the path](nested-facet-over-an-index-without-it.md) | Fixed |
 | [A new `log_interval` lost moments](new-interval-loses-moments.md) | Fixed |
+| [A listing that was created after its start ended a scroll with a 400](new-listing-breaks-a-scroll.md) | Fixed |
 | [A router that had just started refused to open a point in time](new-router-refuses-a-point-in-time.md) | Fixed |
+| [After a start on old disks, the newest disks are red too](newest-disks-stay-red.md) | Fixed |
+| [A point in time's next page missed the counts that its first page left](next-page-loses-its-kept-counts.md) | Fixed |
 | [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
 | [One bulk item made 63 indexes of one name](one-write-makes-64-indexes.md) | Fixed |
 | [Another user's finished scrolls ended a scroll within its five minutes](others-scrolls-end-a-scroll-in-its-grace.md) | Fixed |
@@ -731,9 +750,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Two false refusals of a restore that the simulator met](own-snapshot-passes-for-a-copys.md) | Fixed |
 | [Health stayed yellow while a third of the listings could not be searched](paged-out-covers-leave-health-yellow.md) | Fixed |
 | [Paging by score got a 404 although its weights were still kept](pages-end-without-cause.md) | Fixed |
+| [Searches are held for half a second while groups have two copies](pairs-hold-searches-in-a-rebuild.md) | Fixed |
 | [A paused node could still read a request](pause-returns-before-the-freeze.md) | Fixed |
 | [A router that was paused dropped hits, and named healthy servers](paused-router-blames-healthy-servers.md) | Fixed |
 | [Servers that were paused through a restore of the map kept one that differed from the coordinators'](paused-server-forks-its-map.md) | Fixed |
+| [`pg_dump`'s SQL is loaded as one listing for each line](pg-dump-loads-its-sql.md) | Fixed |
 | [A newly pinned word was above 1.3x on green](pin-is-green-above-limit.md) | Fixed |
 | [`pin --from` took a byte order mark for part of the first word](pin-list-with-a-byte-order-mark.md) | Fixed |
 | [The list of pins could not be pinned again, and `pin Nurse` pinned nothing](pins-not-restored.md) | Fixed |
@@ -802,6 +823,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [The systemd unit forbade folder repositories](systemd-unit-forbids-backups.md) | Fixed |
 | [The high-level client could not list tasks](task-list-is-refused.md) | Fixed |
 | [A later layer did not always replace a template's field or setting](template-layer-does-not-replace.md) | Fixed |
+| [A template's date format refused a feed's rows](template-with-a-date-format-refuses-a-feed.md) | Fixed |
 | [A restore was refused for its pinned words](too-many-pins-refuse-a-restore.md) | Fixed |
 | [A trending word stayed at 3x on a hollowed server](trending-word-piles-up.md) | Fixed |
 | [Two bulks replaced a listing, and both were refused when they put it back](two-replacements-leave-a-listing-absent.md) | Fixed |
@@ -815,9 +837,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`up --secure` failed once the user `admin` was removed](up-needs-the-first-admin.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
 | [`up` failed after three minutes because of a stuck word](up-waits-for-a-stuck-word.md) | Fixed |
+| [An update starves beside another client's writes of its listing](update-starves-beside-a-feed.md) | Fixed |
 | [`bin/try-upgrade` counted searches of a stopped router as failures](upgrade-failures-are-the-stopped-router.md) | Fixed |
 | [`verify` stopped checking superseded writes after one lost reply](verify-excuses-after-a-lost-reply.md) | Fixed |
 | [A fault just after a scroll or point in time opened could end it](view-is-lost-as-it-opens.md) | Fixed |
 | [A server's work under writes grew with the cluster](work-under-writes-grows.md) | Fixed |
 | [A write during a redefinition altered the new field](write-alters-a-redefined-field.md) | Fixed |
 | [A write passed the `dynamic: strict` that its index was changing to](write-passes-a-new-strictness.md) | Fixed |
+| [An XML element with attributes is text in one file and an object in the next](xml-field-changes-with-the-file.md) | Fixed |
