@@ -68,6 +68,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Noticing damage, and the scrub](damage-and-scrub.md)
 - [Five faults that stay, and a check of the changed tests](assumptions.md)
 - [One id that many routers write](busy-ids.md)
+- [Racing updates stand in line](lines-for-an-id.md)
 - [Compressing sources](source-compression.md)
 - [Knowing that a process has died](exit-notices.md)
 - [What a write costs](write-cost.md)
@@ -208,6 +209,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [One command founds and restarts, with a ticket](founding-tickets.md)
 - [Three modules](modules.md)
 - [Loading files](loading-files.md), and [XML feeds and workbooks](feeds-and-workbooks.md)
+- [What a feed means](what-a-feed-means.md), and [reading tables](reading-tables.md): dialects, cells and templates
 - [Snapshots, and restoring to a moment](snapshots.md)
 - [What was defined at a moment](timeline.md)
 - [Carrying a log on after a restore in place](sequels.md)

@@ -1,7 +1,7 @@
 # A template's date format refused a feed's rows
 
 Status: fixed
-Kind: false refusal
+Kind: other
 
 **Found by** a tester, before any release had it.
 
