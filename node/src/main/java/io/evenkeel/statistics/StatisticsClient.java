@@ -61,7 +61,7 @@ public final class StatisticsClient {
   private long fetchesBegun;
   private long newestFetch;
 
-  /** The routers that were asked for fuller counts than the first here. */
+  /** The routers that were asked for fuller counts than the first here, unless one was silent. */
   private volatile List<Address> lenders = List.of();
 
   StatisticsClient(
@@ -174,7 +174,7 @@ public final class StatisticsClient {
     if (version != newest.version() && !isDeclined && (isNews || lastFetch.isDone())) {
       fetch();
     } else if (newest.isPartial() && lenders.isEmpty() && lastFetch.isDone()) {
-      // It may have started before it knew of the other routers.
+      // It may have started before it knew of the other routers, or could reach them.
       long begun = nextTicket();
       lastFetch = fullest(newest).thenAccept(statistics -> adopt(statistics, begun));
     }
@@ -296,7 +296,11 @@ public final class StatisticsClient {
                     .filter(partial::fallShortOf)
                     .orElse(partial),
             unpacking)
-        .exceptionally(_ -> partial);
+        .exceptionally(
+            _ -> {
+              lenders = List.of();
+              return partial;
+            });
   }
 
   private Statistics unpack(Published published) {

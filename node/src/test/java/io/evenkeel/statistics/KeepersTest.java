@@ -35,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a small index's statistics when one of four servers is away. */
@@ -109,8 +110,8 @@ class KeepersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void soDoesOneThatStartsMeanwhile(boolean knowsTheOther) {
+  @CsvSource({"true, true", "false, true", "true, false"})
+  void soDoesOneThatStartsMeanwhile(boolean knowsTheOther, boolean reachesIt) {
     var roster = new HashSet<Address>();
     SimNode first = world.boot(new Address("router-first", 1));
     new StatisticsClients(first, first.calls(), maps, Set::of, first);
@@ -119,12 +120,17 @@ class KeepersTest {
     if (knowsTheOther) {
       roster.add(first.self());
     }
+    if (!reachesIt) {
+      first.pause();
+    }
     SimNode late = world.boot(new Address("router-late", 1));
     StatisticsClient router =
         new StatisticsClients(late, late.calls(), maps, () -> roster, late)
             .of(Edition.searched(maps.current().indexes().getFirst()));
-    assertThat(awaited(router.first()).docCount("title")).isEqualTo(knowsTheOther ? 40 : 10);
+    assertThat(awaited(router.first()).docCount("title"))
+        .isEqualTo(knowsTheOther && reachesIt ? 40 : 10);
 
+    first.resume();
     roster.add(first.self());
     world.runFor(Duration.ofSeconds(30));
     assertThat(router.newest().docCount("title")).as("the listings counted").isEqualTo(40);

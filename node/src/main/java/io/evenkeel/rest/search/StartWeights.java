@@ -3,6 +3,7 @@ package io.evenkeel.rest.search;
 import io.evenkeel.search.CursorWeights;
 import io.evenkeel.statistics.Extract;
 import io.evenkeel.statistics.Statistics;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,7 @@ record StartWeights(CursorWeights weights, int version) {
     }
     long search = page.identity();
     String key = key(search, page);
-    Statistics found =
-        weights.ofVersion(page.index().info(), version).join().orElseGet(() -> kept(key));
+    Statistics found = wholeOrKept(page, key);
     leave(key, page, found);
     // Many clients ask for facets with the first page alone.
     MatchPages hits = page.hitsAlone();
@@ -29,12 +29,13 @@ record StartWeights(CursorWeights weights, int version) {
     return found;
   }
 
-  private Statistics kept(String key) {
-    return weights
-        .notes()
-        .find(key)
+  private Statistics wholeOrKept(MatchPages page, String key) {
+    var whole = weights.ofVersion(page.index().info(), version);
+    return whole
+        .exceptionally(_ -> Optional.empty())
         .join()
-        .map(Extract::read)
+        .or(() -> weights.notes().find(key).join().map(Extract::read))
+        .or(whole::join) // A 503, if a keeper that may have them was silent.
         .orElseThrow(
             () ->
                 CursorWeights.lost("the term statistics of this point in time are no longer kept"));

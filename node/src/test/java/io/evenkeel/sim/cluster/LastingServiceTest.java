@@ -69,7 +69,17 @@ class LastingServiceTest {
         "'track_total_hits': false, 'version': true, " + query);
   }
 
+  @Test
+  void soItDoesThoughAKeeperHasJustDied() {
+    pageAfterManyCounts(COOK, COOK, run -> run.cluster.servers.getLast().kill());
+  }
+
   private static void pageAfterManyCounts(String first, String later) {
+    pageAfterManyCounts(first, later, _ -> {});
+  }
+
+  private static void pageAfterManyCounts(
+      String first, String later, Consumer<BackupScript> fault) {
     play(
         3,
         3,
@@ -92,7 +102,9 @@ class LastingServiceTest {
           }
           words.run().restartRouters(_ -> {});
 
+          fault.accept(words.run());
           Answer answer = words.run().send(0, Caller.LOCAL, next.replace(first, later)).get();
+          words.run().cluster.servers.forEach(ServerProcess::startIfDown);
           assertThat(answer.json().findValuesAsText("_id"))
               .as("the next page: %s", answer)
               .containsExactly("2", "3");
