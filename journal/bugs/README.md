@@ -375,6 +375,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A replaced server that returned put stale and deleted listings into scores](returned-server-skews-scores.md) | Fixed |
 | [A paused server gave a moment an old mapping and old aliases](returning-server-revives-an-old-definition.md) | Fixed |
 | [A score that had lost its last digit got other weights](rounded-cursor-gets-other-weights.md) | Fixed |
+| [A router asked only once for another's fuller counts](router-borrows-counts-only-once.md) | Fixed |
 | [After a restart of the servers, a router that missed a purge keeps the counts from before it](router-declines-true-counts-for-good.md) | Fixed |
 | [A router could rank by a search pipeline's old form after a change was acknowledged](router-ranks-by-an-old-pipeline.md) | Fixed |
 | [After a return to old disks, a router showed lost versions in place of new edits](router-shows-hits-of-a-lost-history.md) | Fixed |
