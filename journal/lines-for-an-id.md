@@ -21,6 +21,7 @@
 - **That a write with an external version needs no place, since it is never late.** It makes others late. A tester had 60 to 78% of the updates beside such a feed refused.
 - **That a logged write needs no message to end its reservation.** In the simulator a reservation can come after its write, and the line then stood for a second.
 - **That a bulk can reserve all its ids.** It holds some while it waits for others, and two leaders can put two close requests in opposite orders. Eight clients' bulks of ten updates then took 2.0 s at the median against 0.3, and 35% of their items were refused against 29%. That was before the last two points were mended, and was not tried again.
+- **That a bulk's plain write is passed while it is being checked.** Giving it a place before that changed nothing: 21 of 68 were refused, against 25 of 73.
 - **That lines stay short.** [One did not](bugs/busy-listing-stalls-a-feed.md), and held up every bulk that named its id.
 - **That a leader ticks often enough to end a turn.** A group with nothing under way is ticked once a second, so a turn of 1 s took 2. A waiting part now makes it busy.
 

@@ -2,6 +2,7 @@ package io.evenkeel.sim.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -143,6 +145,37 @@ class RacingUpdatesTest {
   }
 
   @Test
+  @KnownBug(value = "update-starves-beside-a-feed", failsAt = "the updates' statuses")
+  void aBulksUpdatesAreNotStarvedByAFeed() {
+    int ids = 20;
+    String feed = bulkOf("{'index': {'_id': '%d'}}\n{'owner': 'acme', 'n': 1}\n", ids);
+    String noops = bulkOf("{'update': {'_id': '%d'}}\n{'doc': {'owner': 'acme'}}\n", ids);
+    play(
+        () -> {
+          run.ok(Caller.LOCAL, feed);
+          var feeds = new ArrayList<Sent>();
+          Supplier<Answer> updates = null;
+          for (int n = 0; n < 200; n++) {
+            feeds.add(new Sent(run.world.nowNanos(), run.send(0, Caller.LOCAL, feed)));
+            run.world.runFor(Duration.ofMillis(3));
+            updates = n == 10 ? run.send(0, Caller.LOCAL, noops) : updates;
+            run.world.runFor(Duration.ofMillis(3));
+          }
+
+          assertThat(requireNonNull(updates).get().json().findValuesAsText("status"))
+              .as("the updates' statuses")
+              .containsOnly("200");
+          assertAcknowledged(feeds);
+        });
+  }
+
+  private static String bulkOf(String item, int ids) {
+    return IntStream.rangeClosed(1, ids)
+        .mapToObj(item::formatted)
+        .collect(joining("", "POST /ads/_bulk ", ""));
+  }
+
+  @Test
   void aBulksUpdatesAreNotStarvedByCounters() {
     play(
         () -> {
@@ -163,6 +196,23 @@ class RacingUpdatesTest {
 
           assertThat(requireNonNull(bulk).get().json().findValuesAsText("status"))
               .containsExactly("200", "200");
+        });
+  }
+
+  @Test
+  @KnownBug(value = "busy-listing-stalls-a-feed", failsAt = "simulated time")
+  void anUpdateThatWaitsForTheCoordinatorsHoldsUpNoLine() {
+    play(
+        () -> {
+          IntStream.range(0, 3).forEach(run.cluster.coordinators::kill);
+          run.send(0, Caller.LOCAL, "POST /ads/_update/1 {'doc': {'unmapped': 1}}");
+          run.world.runFor(Duration.ofMillis(100));
+          long start = run.world.nowNanos();
+          run.ok(Caller.LOCAL, PUT.replace("#", "2"));
+
+          assertThat(Duration.ofNanos(run.world.nowNanos() - start))
+              .as("simulated time")
+              .isLessThan(Duration.ofMillis(300));
         });
   }
 
