@@ -627,6 +627,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [A listing with many updates held up every bulk that named it](busy-listing-stalls-a-feed.md) | Partly fixed |
 | [The container files and the unit did not fit their platforms](container-files-miss-their-platforms.md) | Fixed, but never run there |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [A leader whose cores are full lets a busy id's writes back up](full-leader-backs-up-a-busy-id.md) | Open |
@@ -642,6 +643,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Updates that race for one field get 429s](racing-updates-are-refused.md) | Partly fixed |
 | [A few searches are refused at a tenth of the peak](searches-are-refused-far-below-the-peak.md) | Open |
 | [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
+| [An update starves beside another client's writes of its listing](update-starves-beside-a-feed.md) | Partly fixed |
 | [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
 | [A power cut just after a failover stops writes for 10 s more](acknowledged-before-the-epoch-is-recorded.md) | Fixed |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
@@ -653,7 +655,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A bulk got 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Fixed |
 | [A router that once fell behind on a busy id refused all writes to it](busy-id-stays-in-429s.md) | Fixed |
 | [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Fixed |
-| [A listing with many updates held up every bulk that named it](busy-listing-stalls-a-feed.md) | Fixed |
 | [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
 | [A closed index stayed closed after nearly all its listings were deleted](closed-index-never-reopens.md) | Fixed |
 | [A completion with sub-fields refused weighted inputs](completion-with-sub-fields-refuses-weights.md) | Fixed |
@@ -838,7 +839,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`up --secure` failed once the user `admin` was removed](up-needs-the-first-admin.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
 | [`up` failed after three minutes because of a stuck word](up-waits-for-a-stuck-word.md) | Fixed |
-| [An update starves beside another client's writes of its listing](update-starves-beside-a-feed.md) | Fixed |
 | [`bin/try-upgrade` counted searches of a stopped router as failures](upgrade-failures-are-the-stopped-router.md) | Fixed |
 | [`verify` stopped checking superseded writes after one lost reply](verify-excuses-after-a-lost-reply.md) | Fixed |
 | [A fault just after a scroll or point in time opened could end it](view-is-lost-as-it-opens.md) | Fixed |
