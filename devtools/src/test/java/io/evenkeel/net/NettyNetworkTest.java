@@ -14,10 +14,10 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.runtime.Wait;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.SmallHeap;
 import io.evenkeel.wire.ByteWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -323,7 +323,7 @@ class NettyNetworkTest {
   }
 
   @Test
-  void aMessageOfNearlyTheLargestSizeArrivesWhole() throws IOException {
+  void aMessageLargerThanTheLimitOnWaitingBytesArrivesWhole() throws IOException {
     Calls asker = start(OURS, ADDRESSES.next());
     Calls asked = start(OURS, ADDRESSES.next());
     networks.getFirst().level().raise(16);
@@ -331,7 +331,7 @@ class NettyNetworkTest {
     record Huge(byte[] bytes) implements NodeRequest<Hash> {}
     asked.serve(
         Huge.class, Runnable::run, huge -> completedFuture(new Hash(Arrays.hashCode(huge.bytes))));
-    byte[] bytes = new byte[Network.MOST_BYTES - 100];
+    byte[] bytes = new byte[Connection.MAX_BYTES + 1];
     new SplittableRandom(1).nextBytes(bytes);
 
     assertThat(asker.call(asked.self(), new Huge(bytes), PATIENT).join().value)
@@ -346,21 +346,9 @@ class NettyNetworkTest {
   }
 
   @Test
-  void aLargerRequestOrReplyFailsItsCallAndNoOther() throws IOException {
-    Calls asker = start(OURS, ADDRESSES.next());
-    Calls asked = start(OURS, ADDRESSES.next());
-    record Grow() implements NodeRequest<Echo> {}
-    var large = new Echo(new byte[Network.MOST_BYTES], true);
-    asked.serve(Grow.class, Runnable::run, _ -> completedFuture(large));
-
-    for (NodeRequest<Echo> request : List.<NodeRequest<Echo>>of(large, new Grow())) {
-      assertThatThrownBy(asker.call(asked.self(), request, PATIENT)::join)
-          .cause()
-          .isInstanceOf(ApiException.class)
-          .hasMessageContaining("over 128 MiB");
-    }
-    assertThat(asker.call(asked.self(), new Echo(new byte[1], true), PATIENT).join().bytes)
-        .hasSize(1);
+  @KnownBug(value = "large-message-is-dropped", failsAt = "the sizes that arrive")
+  void aMessageOfOverAThirdOfTheHeapArrives() throws Exception {
+    assertThat(sizesReceived(TOO_LARGE, 7)).as("the sizes that arrive").startsWith(TOO_LARGE);
   }
 
   @Test

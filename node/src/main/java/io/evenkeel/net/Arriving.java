@@ -1,13 +1,12 @@
 package io.evenkeel.net;
 
 import io.evenkeel.runtime.HeapShare;
-import io.evenkeel.runtime.Network;
 
 /** Limits the large frames that have come in part, on all of a node's connections. Thread-safe. */
 final class Arriving {
   /** More, with the messages that are read from them, could exhaust the heap. */
   static final long MOST_BYTES =
-      Math.max(Network.MOST_BYTES, HeapShare.ARRIVING_MESSAGES.mostBytes());
+      Math.max(Connection.MAX_BYTES, HeapShare.ARRIVING_MESSAGES.mostBytes());
 
   private long heldBytes;
 

@@ -4,7 +4,6 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Burst;
 import io.evenkeel.runtime.Message;
-import io.evenkeel.runtime.Network;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.MalformedException;
@@ -74,11 +73,6 @@ final class Connection extends ByteToMessageDecoder {
   /** The message may wait for another for that long. */
   void send(Message message, long lingerNanos) {
     byte[] frame = network.level().encode(message);
-    if (frame.length > Network.MOST_BYTES && lane != null) {
-      LOG.error("Refused to send a message of {} bytes to {}", frame.length, lane.peer());
-      network.reportTooLarge(lane.peer(), message);
-      return;
-    }
     MessageCounts.SENT.add(message, frame.length);
     usedNanos = System.nanoTime();
     ChannelHandlerContext idle = queue(frame, lingerNanos);

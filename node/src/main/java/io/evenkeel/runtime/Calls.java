@@ -90,7 +90,6 @@ public final class Calls {
     FeatureLevel.serve(network, this);
     network.listen(Envelope.class, Runnable::run, this::receive);
     network.onUnreachable(Runnable::run, this::unreachable);
-    network.onTooLarge(this::tooLarge);
   }
 
   /** How this node judges its peers. */
@@ -212,21 +211,6 @@ public final class Calls {
 
   private void timedOut(long id) {
     fail(id, new CallException(CallException.Kind.TIMED_OUT, "no reply came in time"));
-  }
-
-  /** Sending it again would be in vain, so its caller gets an error that it does not retry. */
-  private void tooLarge(Address to, Message message) {
-    var error =
-        new ApiException(
-            500,
-            "message_too_large_exception",
-            "a message between nodes would have over %d MiB. Ask for less at a time"
-                .formatted(Network.MOST_BYTES >> 20));
-    if (message instanceof Ask ask) {
-      fail(ask.id, error);
-    } else if (message instanceof Answer answer) {
-      network.send(to, new Failure(answer.id, error.status(), error.type(), error.reason()));
-    }
   }
 
   private void unreachable(Address address) {

@@ -4,7 +4,6 @@ import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.MalformedException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,11 +102,6 @@ public final class DetourNetwork implements Network {
   @Override
   public void onUnreachable(Executor executor, Consumer<Address> listener) {
     direct.onUnreachable(executor, listener);
-  }
-
-  @Override
-  public void onTooLarge(BiConsumer<Address, Message> listener) {
-    direct.onTooLarge(listener);
   }
 
   /** The same listeners, for what arrives in parcels. */

@@ -2,14 +2,10 @@ package io.evenkeel.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** One node's link to the others. A message may be lost, repeated or overtaken, never damaged. */
 public interface Network {
-  /** The largest message that is sent. Every node has room to receive one. */
-  int MOST_BYTES = 128 << 20;
-
   /** Takes the messages of one family. {@code from} is for replies, and may not be in the map. */
   @FunctionalInterface
   interface Receiver<M> {
@@ -44,7 +40,4 @@ public interface Network {
    * a timeout, and proves nothing: the node may be alive, and may have got what was sent.
    */
   void onUnreachable(Executor executor, Consumer<Address> listener);
-
-  /** Tells the listener of each message that is too large to be sent, on the sender's thread. */
-  void onTooLarge(BiConsumer<Address, Message> listener);
 }

@@ -6,14 +6,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The receiving half of a {@link Network}: who listens for what. */
 public abstract class Receivers implements Network {
   private final Map<Class<?>, Receiver<Message>> receivers = new ConcurrentHashMap<>();
   private final List<Consumer<Address>> unreachable = new CopyOnWriteArrayList<>();
-  private final List<BiConsumer<Address, Message>> tooLarge = new CopyOnWriteArrayList<>();
   private final FeatureLevel level = new FeatureLevel();
 
   @Override
@@ -37,16 +35,6 @@ public abstract class Receivers implements Network {
   @Override
   public final void onUnreachable(Executor executor, Consumer<Address> listener) {
     unreachable.add(address -> executor.execute(() -> listener.accept(address)));
-  }
-
-  @Override
-  public final void onTooLarge(BiConsumer<Address, Message> listener) {
-    tooLarge.add(listener);
-  }
-
-  /** For a message of over {@link #MOST_BYTES}, in place of sending it. */
-  public final void reportTooLarge(Address to, Message message) {
-    tooLarge.forEach(listener -> listener.accept(to, message));
   }
 
   protected final void deliver(Address from, Message message) {
