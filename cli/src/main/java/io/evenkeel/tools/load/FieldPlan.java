@@ -53,7 +53,7 @@ final class FieldPlan {
   private final FileSurvey survey;
   private final Map<String, FieldSurvey> surveyed;
   private final Choices choices;
-  private final Map<String, JsonNode> mapped;
+  private final Map<String, JsonNode> mapped = new LinkedHashMap<>();
   private final Map<String, String> types = new LinkedHashMap<>();
   private final Map<String, @Nullable MixedFormat> formats = new HashMap<>();
   private final Map<String, String> additions = new LinkedHashMap<>();
@@ -72,8 +72,22 @@ final class FieldPlan {
       throw new CommandException(
           "Hits are stored as they are, so --decimal-mark and --date-order cannot apply to them.");
     }
-    mapped = Mappings.fieldsOf(mappings);
     detectsDates = mappings.path("date_detection").asBoolean(true);
+    assignTypes(mappings, templates);
+    if (choices.mark() == null) {
+      decideMarks();
+      // The mark decides whether a number has fractions, and so its type and its template.
+      if (marks.keySet().stream().anyMatch(path -> mark(path) != field(path).mark(null))) {
+        assignTypes(mappings, templates);
+      }
+    }
+  }
+
+  /** Starts afresh, with the decimal marks as they stand. */
+  private void assignTypes(JsonNode mappings, Templates templates) {
+    List.of(mapped, types, formats, additions, templated).forEach(Map::clear);
+    unmapped.clear();
+    mapped.putAll(Mappings.fieldsOf(mappings));
     JsonNode ruled = ask(templates, mappings);
     for (String path : surveyed.keySet()) {
       JsonNode mapping = mapped.get(path);
@@ -92,9 +106,6 @@ final class FieldPlan {
       } else if (!isDynamic(mappings, true) && !path.contains(".")) {
         unmapped.add(path);
       }
-    }
-    if (choices.mark() == null) {
-      decideMarks();
     }
   }
 
@@ -305,12 +316,7 @@ final class FieldPlan {
             .toList();
     List<String> stated = numbers.stream().filter(path -> !isInferred(path)).toList();
     var decided = new DecimalMarks(survey, numbers, stated);
-    for (String path : numbers) {
-      marks.put(path, decided.of(path));
-      if (isInferred(path)) {
-        add(path); // The mark decides whether it has fractions.
-      }
-    }
+    numbers.forEach(path -> marks.put(path, decided.of(path)));
   }
 
   /** Whether it was taken for codes only since 45.000 was read with a decimal point. */

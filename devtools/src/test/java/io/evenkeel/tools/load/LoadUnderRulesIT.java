@@ -9,8 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an index says of new fields, and of the tables that it was loaded from, is obeyed. */
 class LoadUnderRulesIT {
@@ -30,6 +33,12 @@ class LoadUnderRulesIT {
   private final TestCluster cluster = TestCluster.shared();
 
   @TempDir Path folder;
+
+  /** On the shared cluster it would map the fields of every later test. */
+  @AfterEach
+  void deleteIndexTemplate() {
+    assertThat(cluster.send("DELETE", "/_index_template/all", "").status()).isIn(200, 404);
+  }
 
   @Test
   void everyKindOfValueMeetsTheSameTemplateAsInABulk() throws Exception {
@@ -58,6 +67,22 @@ class LoadUnderRulesIT {
             "{'id':'1','unit_key':'12.50','other_key':3,'staff':1200000,'posted':'2030-01-31'}");
     assertThat(fieldsOf("jobs").at("/staff/type").asText()).isEqualTo("integer");
     assertThat(fieldsOf("jobs").at("/other_key/type").asText()).isEqualTo("long");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"long", "double"})
+  void aTemplateSeesANumberAsTheFilesDecimalMarkReadsIt(String kind) throws Exception {
+    String rule = "{'match_mapping_type': '" + kind + "', 'mapping': {'store': true}}";
+    send("PUT", "/jobs", "{'mappings': {'dynamic_templates': [{'numbers': " + rule + "}]}}");
+
+    load("id;hours;km;staff\n1;38,5;1,250;45.000\n");
+
+    assertThat(fieldsOf("jobs").at("/km/store").asBoolean()).isEqualTo(kind.equals("double"));
+    assertThat(fieldsOf("jobs").at("/staff/store").asBoolean()).isEqualTo(kind.equals("long"));
+    assertThat(
+            send("POST", "/jobs/_search", "{'query': {'range': {'km': {'gt': 1.2, 'lt': 1.3}}}}")
+                .findValuesAsText("_id"))
+        .containsExactly("1");
   }
 
   @Test
