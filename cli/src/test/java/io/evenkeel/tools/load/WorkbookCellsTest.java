@@ -7,6 +7,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A workbook loads as a spreadsheet program shows it, by what the file says of each cell. */
 class WorkbookCellsTest extends WorkbookFixture {
@@ -106,14 +107,16 @@ class WorkbookCellsTest extends WorkbookFixture {
     assertThat(read().rows()).as("the listings").noneMatch(row -> row.startsWith("4: {"));
   }
 
-  @Test
-  void aSumOfItsOwnColumnMakesARowOfTotals() throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SUM($B$2:B3)", "SUBTOTAL(109,B2:B3)", "SUBTOTAL(9, B2:B3)", "AVERAGE(B2:B3)"})
+  void aSumOfItsOwnColumnMakesARowOfTotals(String formula) throws IOException {
     sheet(
         "Jobs",
         HEADINGS
             + COOK
             + row(text("Vet"), "<c><f>SUM(C1:C2)</f><v>30</v></c>")
-            + row(text("Yhteensä"), "<c><f>SUM($B$2:B3)</f><v>42</v></c>"));
+            + row(text("Yhteensä"), "<c><f>" + formula + "</f><v>42</v></c>"));
 
     assertThat(read().rows()).hasSize(3).contains("3: {'title':'Vet','pay':30}");
     assertThat(read().rows().getLast()).contains("row of totals");

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code load} keeps to the rules, the fields and the ids that an index already has. */
 class LoadIntoAnIndexIT {
@@ -46,9 +48,13 @@ class LoadIntoAnIndexIT {
     assertThat(send("GET", "/jobs/_doc/2", "").at("/_source/title").asText()).isEqualTo("Trainee");
   }
 
-  /** Release 0.2.0 read no escapes, so its ids have both of a dump's backslashes. */
-  @Test
-  void aDumpThatWasLoadedWithItsEscapesAsTextIsNotDoubled() throws Exception {
+  /**
+   * Release 0.2.0 read no escapes, so its ids have both of a dump's backslashes. It left no record
+   * of that, and a load with {@code --no-escapes} does.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDumpThatWasLoadedWithItsEscapesAsTextIsNotDoubled(boolean recorded) throws Exception {
     String dump = "id\ttitle\tnote\nHR\\\\1\tCook\t\\N\nHR\\\\2\tVet\t\\N\n";
     send(
         "POST",
@@ -61,10 +67,16 @@ class LoadIntoAnIndexIT {
         """);
     assertThat(load(dump, "--no-escapes")).isZero();
     assertThat(count()).isEqualTo(2);
+    if (!recorded) {
+      send("PUT", "/jobs/_mapping", "{'_meta': {'owner': 'hr'}}");
+      assertThat(send("GET", "/jobs/_mapping", "").findValue("evenkeel_feeds")).isNull();
+    }
+
+    assertThat(load(dump)).isZero();
+    assertThat(count()).as("the listings after a load with no option").isEqualTo(2);
 
     assertThat(load(dump, "--escapes")).isZero();
-
-    assertThat(count()).as("the listings after the second load").isEqualTo(2);
+    assertThat(count()).as("the listings after a load with --escapes").isEqualTo(2);
   }
 
   private int load(String text, String... options) throws Exception {
