@@ -13,4 +13,4 @@ Kind: wrong answer
 
 **Test.** `WorkbookCellsTest.aTablesRowOfTotalsIsNoListingInAnyLanguage`, `aSumOfItsOwnColumnMakesARowOfTotals` and `aBannerIsNoListing`; `DatabaseDumpsTest.aRuleUnderTheHeadingsIsNoListing`.
 
-**Cost.** A listing that has one text and nothing else needs `--no-notices`. Totals that are plain values under an unknown label, as in CSV, still load.
+**Cost.** A listing that has one text and nothing else needs `--no-notices`. Totals that are plain values under an unknown label, as in CSV, [still load](totals-under-an-unknown-label-load.md).

@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.runtime.CommandException;
+import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,6 +46,29 @@ class TwoReadingsTest {
       })
   void aMarkThatNothingDecidesIsAskedFor(String file) {
     assertThatThrownBy(() -> read(file)).hasMessageContainingAll("000' on line", "--decimal-mark");
+  }
+
+  @Test
+  @KnownBug(value = "totals-under-an-unknown-label-load", failsAt = "the listings")
+  void aLastRowThatSumsUpTheOthersIsReportedWhateverItsLabel() throws IOException {
+    String table = "title,city,pay\nCook,York,12\nVet,Hull,30\nNurse,Bath,25\n%s,,67\n";
+    assertThat(read(table.formatted("Total")).rows().getLast()).contains("row of totals");
+
+    assertThat(read(table.formatted("Ergebnis")).rows())
+        .as("the listings")
+        .noneMatch(row -> row.startsWith("5: {"));
+  }
+
+  @Test
+  @KnownBug(value = "unquoted-table-loses-its-quotes", failsAt = "the quoted value")
+  void quotesThatNoWriterOfCsvWouldNeedAreKeptOrAskedAbout() throws IOException {
+    try {
+      assertThat(read("title\tclub\nCook\tThe Mill\nSinger\t'27'\n").rows().getLast())
+          .as("the quoted value")
+          .isEqualTo("3: {'title':'Singer','club':'\\'27\\''}");
+    } catch (CommandException refusal) {
+      assertThat(refusal).hasMessageContaining("--no-quotes");
+    }
   }
 
   @Test

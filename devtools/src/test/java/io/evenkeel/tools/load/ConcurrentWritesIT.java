@@ -1,10 +1,12 @@
 package io.evenkeel.tools.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
@@ -22,18 +24,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A load beside an application's writes, which a proxy places around its first bulk. */
+/** A load beside an application's writes, which a proxy places around one of its requests. */
 class ConcurrentWritesIT {
   private static final String FEED = "id,title\n1,Nurse\n2,Cook\n3,Porter\n";
   private static final String WELDER = "{\"title\":\"Welder\"}";
   private static final Response LOST = new Response(502, new byte[] {'{', '}'});
 
   private interface Interference {
-    Response around(Supplier<Response> bulk);
+    Response around(Supplier<Response> request);
   }
 
   private final TestCluster cluster = TestCluster.shared();
   private final AtomicReference<Interference> next = new AtomicReference<>(Supplier::get);
+  private final AtomicReference<Interference> nextMapping = new AtomicReference<>(Supplier::get);
 
   @TempDir Path folder;
 
@@ -135,6 +138,44 @@ class ConcurrentWritesIT {
     assertThat(cluster.send("GET", "/_alias/live", "").status()).isEqualTo(404);
   }
 
+  @Test
+  void aFeedKeepsItsRecordIfAnotherIsLoadedAfterIt() throws Exception {
+    loadUnquoted("4\t\"Vet\"", "--no-quotes");
+    load();
+
+    loadUnquoted("5\t\"Baker\"");
+
+    assertThat(source("5").json().path("role").asText()).isEqualTo("\"Baker\"");
+  }
+
+  @Test
+  @KnownBug(value = "simultaneous-loads-lose-a-record", failsAt = "the next file's value")
+  void aFeedKeepsItsRecordIfAnotherIsLoadedBesideIt() throws Exception {
+    cluster.send("PUT", "/jobs/_doc/9", "{\"id\":\"9\",\"title\":\"Welder\"}").orThrow();
+    nextMapping.set(
+        writeRecord -> {
+          assertThatCode(() -> loadUnquoted("4\t\"Vet\"", "--no-quotes"))
+              .doesNotThrowAnyException();
+          return writeRecord.get();
+        });
+    load("--id-field=id");
+    assertThat(source("4").json().path("role").asText()).isEqualTo("\"Vet\"");
+
+    loadUnquoted("5\t\"Baker\"");
+
+    assertThat(source("5").json().path("role").asText())
+        .as("the next file's value")
+        .isEqualTo("\"Baker\"");
+  }
+
+  /** Loads a row of a second feed, past the proxy. */
+  private void loadUnquoted(String row, String... options) throws Exception {
+    Path file = Files.writeString(folder.resolve("second"), "ref\trole\n" + row + "\n");
+    Stream<Object> usual =
+        Stream.of(file, "--url=" + cluster.url(), "--index=jobs", "--id-field=ref");
+    InProcess.run(new LoadCommand(), Stream.concat(usual, Stream.of(options)).toArray());
+  }
+
   private void exportOverFeed() throws Exception {
     String url = "--url=" + cluster.url();
     InProcess.run(new ExportCommand(), folder.resolve("feed"), url, "--index=jobs", "--overwrite");
@@ -157,11 +198,18 @@ class ConcurrentWritesIT {
     try (exchange) {
       String path = exchange.getRequestURI().toString();
       byte[] body = exchange.getRequestBody().readAllBytes();
-      Response reply =
-          path.endsWith("/_bulk")
-              ? next.getAndSet(Supplier::get)
-                  .around(() -> cluster.client().send(Request.ndjson(path, body)))
-              : cluster.client().send(Request.of(exchange.getRequestMethod(), path, body));
+      Supplier<Response> plain =
+          () -> cluster.client().send(Request.of(exchange.getRequestMethod(), path, body));
+      Response reply;
+      if (path.endsWith("/_bulk")) {
+        reply =
+            next.getAndSet(Supplier::get)
+                .around(() -> cluster.client().send(Request.ndjson(path, body)));
+      } else if (path.endsWith("/_mapping")) {
+        reply = nextMapping.getAndSet(Supplier::get).around(plain);
+      } else {
+        reply = plain.get();
+      }
       exchange.sendResponseHeaders(reply.status(), 0);
       exchange.getResponseBody().write(reply.body());
     }
