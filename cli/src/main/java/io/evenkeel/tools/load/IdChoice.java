@@ -54,7 +54,7 @@ final class IdChoice {
     if (index != null) {
       List<String> others =
           Stream.concat(Stream.of(""), fields.stream()).limit(MAX_FIELDS_TRIED).toList();
-      proven = proven(index, usual).or(() -> proven(index, others));
+      proven = proven(index, usual, picked).or(() -> proven(index, others, picked));
     }
     String field = proven.orElseGet(() -> unproven(index, recorded, picked, likeliest));
     if (sameFeed && field.equals(likeliest) && !field.equals(picked)) {
@@ -69,8 +69,11 @@ final class IdChoice {
     return field;
   }
 
-  /** The first of the fields under whose values the index has the most rows unchanged. */
-  private Optional<String> proven(TargetIndex index, List<String> fields) {
+  /**
+   * The first of the fields under whose values the index has the most rows unchanged. A row that
+   * lacks the picked field says nothing for content, since it is stored there under either choice.
+   */
+  private Optional<String> proven(TargetIndex index, List<String> fields, String picked) {
     Converter converter = plan.converter();
     Converter forIds = plan.idConverter(plan.idTypes(record.idTypes()));
     var trials = new ArrayList<Trial>();
@@ -82,7 +85,11 @@ final class IdChoice {
         continue;
       }
       JsonNode source = JsonRows.parse(ClientJson.bytes(stored));
+      boolean lacksId = !picked.isEmpty() && Ids.guessed(picked).stated(row) == null;
       for (String field : fields) {
+        if (field.isEmpty() && lacksId) {
+          continue;
+        }
         Ids.Id id =
             field.isEmpty()
                 ? new Ids.Id(Ids.ofContent().fromContent(forIds.forId(row.written())), true)
