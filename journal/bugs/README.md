@@ -213,6 +213,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A notice that has every key of the listings loads as one](notice-with-every-key-loads.md) | Open |
 | [An index from before 0.3.0 misses plurals under `jobs` until it is redefined](old-index-misses-plurals.md) | Open |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
+| [Two loads into one index at once can lose the record of one feed](simultaneous-loads-lose-a-record.md) | Open |
+| [A row of totals under an unknown label loads as a listing](totals-under-an-unknown-label-load.md) | Open |
+| [A table with tabs and no quoting loses the quotes around a value](unquoted-table-loses-its-quotes.md) | Open |
 | [While a server is away, edits and deletes change no weight](absent-server-freezes-weights.md) | Fixed |
 | [While a server is away, growth publishes term counts that lack its listings](absent-server-skews-scores.md) | Fixed |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
@@ -379,6 +382,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [After a restart of the servers, a router that missed a purge keeps the counts from before it](router-declines-true-counts-for-good.md) | Fixed |
 | [A router could rank by a search pipeline's old form after a change was acknowledged](router-ranks-by-an-old-pipeline.md) | Fixed |
 | [After a return to old disks, a router showed lost versions in place of new edits](router-shows-hits-of-a-lost-history.md) | Fixed |
+| [A row without an id made a feed take ids from content](rows-without-ids-outvote-a-feeds-id.md) | Fixed |
 | [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A scoped user could block another's ids, and learn of hidden fields and listings](scope-gaps-in-ids-and-sources.md) | Fixed |
 | [A scoped user could read hidden fields' names, and take its alias's name](scope-gaps-in-mappings-and-aliases.md) | Fixed |
@@ -408,6 +412,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A stopped restore was reported as a success](stopped-restore-reports-success.md) | Fixed |
 | [An old snapshot stood in for an index that was rebuilt before an upgrade](successor-from-before-upgrade-is-hidden.md) | Fixed |
 | [After most servers had died, scores came from the survivor's listings alone](survivor-publishes-partial-counts.md) | Fixed |
+| [A dynamic template for whole numbers took a column with decimal commas](template-takes-decimals-for-whole-numbers.md) | Fixed |
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
 | [A third cluster restored a copy's history while the original ran](third-cluster-reads-a-copys-rounds.md) | Fixed |
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
@@ -454,6 +459,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Servers could not restart while another program kept their disk full](k24-full-disk-keeps-servers-down.md) | Partly fixed |
+| [A message of over 128 MiB was dropped by its sender](large-message-is-dropped.md) | Partly fixed |
 | [An index takes no writes if the coordinators fail while it is being deleted](seal-outlasts-the-coordinators.md) | Open |
 | [Reading absent ids ended a router during an upgrade](absent-ids-kill-a-router-in-an-upgrade.md) | Fixed |
 | [One alias request ended every server and router, at every start](alias-ends-the-cluster.md) | Fixed |
@@ -492,7 +498,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A rebuild of many indexes with large listings ran a server out of heap](indexes-analyse-large-listings-at-once.md) | Fixed |
 | [Searches with large scripts, sent one after another, ran servers out of heap](kept-scripts-fill-the-heap.md) | Fixed |
 | [Large examples for `more_like_this` ended a router](large-examples-kill-the-router.md) | Fixed |
-| [A message of over 128 MiB was dropped by its sender](large-message-is-dropped.md) | Fixed |
 | [Redefinitions with a large `_meta` ended a small router](large-meta-ends-a-small-router.md) | Fixed |
 | [One search ran its router out of memory](large-plan-kills-router.md) | Fixed |
 | [Four large searches at once ended every server](large-plans-kill-servers.md) | Fixed |
@@ -712,6 +717,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Creating an index waited 30 s on full disks](k43-new-index-waits-on-a-full-disk.md) | Fixed |
 | [A router never told the keepers a mark again](keepers-not-told-again.md) | Fixed |
 | [Rewriting `snapshots.json` ended a restore](key-change-ends-a-restore.md) | Fixed |
+| [A search's answer of over 128 MiB got a 503 that named healthy servers](large-answer-names-healthy-servers.md) | Fixed |
 | [Many large pages at once came back short, and named healthy servers](large-pages-name-healthy-servers.md) | Fixed |
 | [Large changes that cross stop the coordinators, and get a 500](largest-change-gets-a-500.md) | Fixed |
 | [The last machine could declare no server lost](last-machine-takes-no-change.md) | Fixed |
