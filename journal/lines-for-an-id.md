@@ -50,3 +50,18 @@ In a traced run, the refusals that remain outside bulks came with bounds 14 to 4
 
 **The cost.** A feed no longer passes the updates of its id, so such mixes get a half to three quarters as many writes through. Scripts that differ and do not commute take a commit each.
 Updates of the clients' own ids took 42 ms at the median, against 41.
+
+## Timed in turns
+
+`e5dcd530`, from before the lines, and `3af4262e` took turns on a quiet machine of 32 cores, each with a new cluster of three servers and 30,000 listings. Eight clients each waited for their replies, for 5 s.
+
+| | Before | After |
+|---|---|---|
+| Single updates of distinct ids, a second | 744; 821; 837 | 757; 780; 776 |
+| Bulks of 100 such updates, a second | 76; 82; 83 | 83; 79; 86 |
+| Updates of one field of one id, a second | 222; 213; 210 | 188; 186; 221 |
+| Write p99 of `bench`'s busy id, ms | 104; 136; 122 | 105; 123; 96 |
+| 30 pages of 100 by score in a point in time, ms | 225; 165; 193 | 178; 244; 205 |
+
+So the medians of single updates are 5% lower, and of racing ones 12%. All the ranges overlap. No racing update was refused on either build: the refusals need busy cores.
+On both, 1.6% of the single updates failed, and an item of every bulk. `bench` had just deleted some of those ids, but we did not read the errors. The last row times other changes of the same span, to [the notes of pages](bugs/new-spelling-repeats-a-filled-page.md).

@@ -1,7 +1,7 @@
 # A search's answer of over 128 MiB got a 503 that named healthy servers
 
 Status: fixed
-Kind: false refusal
+Kind: other
 
 **Found by** a tester, before any release had it.
 
