@@ -621,6 +621,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [The status page's test waited for a browser that did not exit](browser-does-not-exit.md) | Fixed |
 | [Tests added up counts that were read while listings moved](counts-read-in-turn.md) | Fixed |
+| [Large analysis on a real thread can break a simulated run](deep-analysis-races-the-simulator.md) | Fixed |
 | [`bench` failed once `drift` had emptied its server](drift-sends-an-empty-bulk.md) | Fixed |
 | [`verify` took any 404 for success, and never sent some kinds of request](gaps-in-verify.md) | Fixed |
 | [Fault tests passed although a server never came back](green-hides-a-server-that-never-returns.md) | Fixed |

@@ -189,10 +189,15 @@ public final class Budget {
   private static <T> T runDeep(Budget budget, Supplier<T> work) {
     var threads =
         Thread.ofPlatform().name("deep-analysis").daemon().stackSize(budget.purpose.stackBytes);
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(
+            () -> ScopedValue.where(CURRENT, budget).call(work::get), threads::start);
+    // The simulator takes a wait for a future to be for one of its own events, and goes on.
+    var ended = new Semaphore(0);
+    var _ = result.whenComplete((_, _) -> ended.release());
+    ended.acquireUninterruptibly();
     try {
-      return CompletableFuture.supplyAsync(
-              () -> ScopedValue.where(CURRENT, budget).call(work::get), threads::start)
-          .join();
+      return result.join();
     } catch (CompletionException e) {
       throw switch (e.getCause()) {
         case StackOverflowError _ -> budget.tooDeep();
