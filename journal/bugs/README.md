@@ -321,6 +321,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Scores changed with no write while listings moved](moves-change-scores.md) | Fixed |
 | [A negated word on unmapped fields dropped every listing](negation-on-an-unmapped-field.md) | Fixed |
 | [A new field made a point in time end early, or repeat listings](new-field-cuts-a-point-in-time-short.md) | Fixed |
+| [After a new field, the second page by `from` repeats the first](new-field-repeats-a-filled-page.md) | Fixed |
 | [After one zone's loss, a router that starts ranks otherwise than one that ran on](new-router-scores-by-survivors.md) | Fixed |
 | [A new spelling made a point in time's second page repeat the first](new-spelling-repeats-a-filled-page.md) | Fixed |
 | [A workbook's time past midnight is loaded as a date in 1900](night-shift-ends-in-1900.md) | Fixed |
@@ -737,6 +738,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [The id of a large search's scroll did not fit in a URL](long-scroll-id-in-a-url.md) | Fixed |
 | [A long Spring Data stream ended in a 413](long-stream-ends-in-413.md) | Fixed |
 | [The count of listings dropped by a lost server's share](lost-server-lowers-listing-count.md) | Fixed |
+| [A server that is added beside a low disk takes groups out of a zone](low-disk-costs-a-zone.md) | Fixed |
 | [An old router could not register a folder during an upgrade](mixed-cluster-refuses-a-new-folder.md) | Fixed |
 | [A moment during a restore in place is refused for the whole snapshot](moment-during-a-restore-is-refused.md) | Fixed |
 | [Many moments cannot be restored after faults](moments-refused-after-faults.md) | Fixed |

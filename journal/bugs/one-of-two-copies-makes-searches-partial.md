@@ -19,6 +19,6 @@ Kind: other
 
 A third member settles it, which is why three copies are spared.
 
-**To try.** Let the router wait out the lease for such a share. The answer would be complete, and as late.
+**To try.** Let the router wait out the lease for such a share. The answer would be complete, and as late. Or, as an independent reader saw, let a coordinator or a third server witness the committed position without holding a copy.
 
 **Test.** `TimedCoversTest.soDoesItsLeaderWheneverTheFollowerFallsSilent` is expected to fail.

@@ -299,7 +299,13 @@ final class MemberPlan {
 
   private void evenOut(Group group, int leaver) {
     int load = chooser.groupsOf(leaver);
-    attempt(group, leaver, joiner -> chooser.groupsOf(joiner) <= load - 2);
+    int zones = chooser.zonesOf(group.members());
+    attempt(
+        group,
+        leaver,
+        joiner ->
+            chooser.groupsOf(joiner) <= load - 2
+                && chooser.zonesOf(swap(group, leaver, joiner)) >= zones);
   }
 
   /** A server that is short of groups first takes seats beside the neighbours that it has. */

@@ -177,6 +177,17 @@ class GroupPlannerTest {
   }
 
   @Test
+  void aServerThatIsAddedBesideALowDiskTakesNoGroupOutOfItsZone() {
+    start(3);
+    report(Level.LOW, server -> server == 1);
+    apply(List.of(FirstAssignment.exampleServer(3)));
+    settleAfter(GRACE);
+
+    assertThat(map().groupsOf(3)).isNotEmpty();
+    assertWholeAcrossZones(3);
+  }
+
+  @Test
   void aZoneWithNoRoomIsNotWaitedFor() {
     start(12);
     report(Level.LOW, server -> server % 3 == 0);

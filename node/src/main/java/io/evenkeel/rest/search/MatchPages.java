@@ -113,12 +113,12 @@ record MatchPages(
 
   /**
    * Tells this search from others, on any of its pages. It is made of what was asked for, and of
-   * nothing that a write changes.
+   * nothing that a write changes, so it goes by the mapping of the start.
    */
-  long identity() {
+  long identity(OpenIndex atStart) {
     MatchPages hits = hitsAlone();
     sortKeys(hits.body); // A script's parameters are in the plan as they were written.
-    return hits.withExpansions(List.of()).meaningIn(index);
+    return hits.withExpansions(List.of()).meaningIn(atStart);
   }
 
   private static void sortKeys(JsonNode json) {

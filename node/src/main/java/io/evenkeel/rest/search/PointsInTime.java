@@ -156,7 +156,8 @@ public record PointsInTime(Searcher searcher) {
                     .expanded());
     SearchRequest search = SearchEndpoints.reserved(request, matches.check());
     Statistics weights =
-        new StartWeights(searcher.service().weights(), place.path(STATISTICS).asInt()).of(matches);
+        new StartWeights(searcher.service().weights(), place.path(STATISTICS).asInt())
+            .of(matches, () -> identity(matches, id));
     long keepMillis =
         Math.clamp(
             place.path("keep").asLong(), asked.toMillis(), Views.LONGEST_KEEP_ALIVE.toMillis());
@@ -173,7 +174,7 @@ public record PointsInTime(Searcher searcher) {
         byFrom
             ? new PagesByFrom(
                     notes,
-                    matches.identity(),
+                    identity(matches, id),
                     () -> page(matches, weights, view, true, request.permit()),
                     filled)
                 .page()
@@ -192,6 +193,15 @@ public record PointsInTime(Searcher searcher) {
           json.writeStringField("pit_id", text);
           answer.writeSearch(json, request.elapsedMillis(), style);
         });
+  }
+
+  /** The search has been parsed, so a 400 is of the mapping at the start. */
+  private static long identity(MatchPages matches, ScrollId id) {
+    try {
+      return matches.identity(atStart(matches.index(), id));
+    } catch (ApiException e) {
+      throw e.status() == 400 ? Scrolls.meaningChanged(id) : e;
+    }
   }
 
   private static OpenIndex atStart(OpenIndex index, ScrollId id) {

@@ -4,6 +4,7 @@ import io.evenkeel.search.CursorWeights;
 import io.evenkeel.statistics.Extract;
 import io.evenkeel.statistics.Statistics;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  */
 record StartWeights(CursorWeights weights, int version) {
   /** Null if no term's weight matters. Throws a 404 if they are no longer kept. */
-  @Nullable Statistics of(MatchPages page) {
+  @Nullable Statistics of(MatchPages page, LongSupplier identity) {
     if (page.weights() == null) {
       return null;
     }
-    long search = page.identity();
+    long search = identity.getAsLong();
     String key = key(search, page);
     Statistics found = wholeOrKept(page, key);
     leave(key, page, found);

@@ -144,6 +144,21 @@ class PointsInTimeTest {
   }
 
   @Test
+  void norAfterANewFieldThatAPatternTakesIn() {
+    play(
+        () -> {
+          String pit = open();
+          String search =
+              "'query': {'multi_match': {'query': 'nurse', 'fields': ['title*'], 'fuzziness': 1, 'max_expansions': 10}}, 'sort': ['_id'], 'size': 20, 'from': ";
+          ok("DELETE /jobs/_doc/0");
+          page(pit, search + 0);
+          ok("PUT /jobs/_doc/new?refresh {'title2': 'cook'}");
+
+          assertThat(search(pit, search + 20).status()).isEqualTo(409);
+        });
+  }
+
+  @Test
   void norWithAScriptsParametersInAnotherOrder() {
     play(
         () -> {
