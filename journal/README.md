@@ -176,6 +176,7 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Forty-eight machines, with hedges from slack](forty-eight-machines-hedged.md)
 - [Four hundred million listings](four-hundred-million.md)
 - [The run at full size](the-run-at-full-size.md), with timed edits and the three failures
+- [Limits on machines](limits-on-machines.md): 20M listings on three servers, and balance on 36
 - [288 servers and 50 routers](two-hundred-and-eighty-eight-servers.md), [again](two-hundred-and-eighty-eight-servers-again.md), [a third time](two-hundred-and-eighty-eight-servers-a-third-time.md), and [the run for rate](the-run-for-rate.md)
 - [The run for width](the-run-for-width.md): 2,000 servers
 - [A forecast for 2,000 servers](forecast.md)
