@@ -648,7 +648,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Paging by score could end in a 404 before its `keep_alive`](point-in-time-outlives-its-counts.md) | Partly fixed |
 | [Racing writes get 429s if each opens a TLS connection to a busy router](racing-puts-on-new-tls-connections.md) | Open |
 | [Updates that race for one field get 429s](racing-updates-are-refused.md) | Partly fixed |
-| [A few searches are refused at a tenth of the peak](searches-are-refused-far-below-the-peak.md) | Open |
 | [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
 | [An update starves beside another client's writes of its listing](update-starves-beside-a-feed.md) | Partly fixed |
 | [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
@@ -803,6 +802,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A scroll's small facet was refused under writes](scroll-facet-is-refused-under-writes.md) | Fixed |
 | [A scroll under a feed sticks at the page that reaches its total](scroll-last-page-is-too-large.md) | Fixed |
 | [A scroll's test compared the weights of two routers](scroll-test-compares-two-routers.md) | Fixed |
+| [A few searches are refused at a tenth of the peak](searches-are-refused-far-below-the-peak.md) | Fixed |
 | [Some searches failed above the peak, and not with a 429](searches-fail-above-the-peak.md) | Fixed |
 | [A failed write held back the same id in another index](setback-crosses-indexes.md) | Fixed |
 | [Indexes that shared many aliases could not be restored](shared-aliases-refuse-a-restore.md) | Fixed |

@@ -131,7 +131,7 @@ final class Exchange {
       boolean delayed = travelNanos > peers.timing.hedging().eager().nanos(peers.travelNanos, 1);
       link.delayedInARow = delayed ? link.delayedInARow + 1 : 0;
       link.heardAtNanos = peers.loop.nowNanos();
-      peers.heard(firstServer, regular ? got.load() : Load.UNKNOWN);
+      peers.heard(firstServer, regular ? got.load() : Load.UNKNOWN, gather.namesServers());
     } else if (failure != null
         && Futures.cause(failure) instanceof CallException call
         && call.kind() == CallException.Kind.UNREACHABLE) {

@@ -236,6 +236,11 @@ final class Gather {
     }
   }
 
+  /** Whether it is only for the servers that its searches have named. */
+  boolean namesServers() {
+    return batch.kind.scope().only() != null;
+  }
+
   private void reachMedian(long nanos) {
     if (medianNanos < 0) {
       medianNanos = nanos;

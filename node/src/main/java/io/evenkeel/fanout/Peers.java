@@ -91,6 +91,7 @@ final class Peers {
   private final Map<Integer, Peer> byServer = new ConcurrentHashMap<>();
   private final long loadLastsNanos;
   private final Lane lane;
+  private long heardOfAllAtNanos;
   private boolean saturated;
   private boolean hasNewLoads;
   private long nextNumber;
@@ -113,6 +114,7 @@ final class Peers {
     budget = new HedgeBudget(loop);
     credit = new Credit(loop, lane);
     loadLastsNanos = lane.demandWindow().toNanos();
+    heardOfAllAtNanos = loop.nowNanos() - lane.capacityWindow().toNanos();
   }
 
   /** Names a job or a request. Counting from a random start, no two fan-outs' numbers meet. */
@@ -127,13 +129,25 @@ final class Peers {
     return links.computeIfAbsent(address, _ -> new Link(loop.nowNanos()));
   }
 
-  /** Notes the load of that server, or of the range that begins with it. */
-  void heard(int server, Load load) {
+  /**
+   * Notes the load of that server, or of the range that begins with it. Servers that a search has
+   * named may be the slowest of all, so they count only while no search asks every server.
+   */
+  void heard(int server, Load load, boolean named) {
     loop.requireInLoop();
-    if (load.isKnown()) {
-      reports.put(server, new Report(load, loop.nowNanos()));
-      hasNewLoads = true;
+    long now = loop.nowNanos();
+    boolean knowsAll = now - heardOfAllAtNanos < lane.capacityWindow().toNanos();
+    if (!load.isKnown() || (named && knowsAll)) {
+      return;
     }
+    if (!named) {
+      if (!knowsAll) {
+        reports.clear();
+      }
+      heardOfAllAtNanos = now;
+    }
+    reports.put(server, new Report(load, now));
+    hasNewLoads = true;
   }
 
   /** Passes on what the servers have lately said of their load. */
