@@ -13,4 +13,4 @@ Facets were right, and no word was seen above 1.3x.
 **Fix.** Health is yellow while any group has an owner that does not serve it. The same kind of gap lay in the bank, which could leave a late server out of the means on green.
 The root now tells roll calls of a `Lapse`, from when a server is late until every word's bounds have been seen to hold with it.
 
-**Tests.** `LeavingServersIT.afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevelOrNamed` counts the living servers' listings at the first green. `LedgerTest.aLapseLastsFromWhenAServerIsLateUntilTheWordsAreLevelWithIt`.
+**Tests.** `LeavingServersIT.afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevel` counts the living servers' listings at the first green. `LedgerTest.aLapseLastsFromWhenAServerIsLateUntilTheWordsAreLevelWithIt`.

@@ -11,6 +11,6 @@ Kind: lost data
 
 **Fix.** It refuses unless the cluster's own authority signed `https.pem`.
 
-**Test.** `SettingsFolderTest.anotherAuthoritysCertificateIsNotReplaced`.
+**Test.** `SettingsAdminTest.anotherAuthoritysCertificateIsNotReplaced`.
 
 **Cost.** None.

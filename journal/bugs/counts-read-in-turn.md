@@ -3,7 +3,7 @@
 Status: fixed
 Kind: test
 
-**Found by** CI, once. `LeavingServersIT.afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevelOrNamed` counted 291 of 300 listings just after green.
+**Found by** CI, once. `LeavingServersIT.afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevel` counted 291 of 300 listings just after green.
 
 **Cause.** It asked three servers one after another. Health is green once the word is within 1.3x, and moves go on for some seconds more, until the servers hold about as many listings.
 A listing that moves between two of the requests is counted twice or not at all.

@@ -11,6 +11,6 @@ Kind: lost data
 
 **Fix.** A write by query takes the weights once, as a scroll does.
 
-**Test.** `LongOperationsIT.aDeleteByQueryKeepsTheWeightsThatItBeganWith`, which deleted 31 for 15.
+**Test.** The first deleted 31 for 15. A write by query now refuses a `min_score` on the scores of words, which `ExactWritesByQueryIT` holds.
 
 **Cost.** Such a task holds one version of the statistics until it ends.

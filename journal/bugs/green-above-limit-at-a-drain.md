@@ -18,6 +18,6 @@ Counting the draining server's listings in the mean would have removed the jump 
 At first the router gave up after 20 s, however well the moves were going. Now the root decides. It sums how far the words' busiest servers are over their caps, and waits until that is 0 or has reached no new low for 20 s.
 
 **Test.** `UncheckedWordsTest.aDrainChangesTheMeansSoTheWordsAreCountedUntilTheyAreLevel`. `nothingIsCountedWhileClaimsGoOn` asked for no count at a drain, which was the bug, and now asks for none at another change of a group. The tester's script saw no green above 1.3x with no word named. 
-The tests of drains in `StuckWordsTest`, and `LeavingServersIT.aWordThatADrainMustPutAboveTheLimitIsNamedBeforeItStarts` show the rest.
+The tests of drains in `StuckWordsTest`, and `LeavingServersIT.aWordWhoseGroupsADrainLeavesTooFewServersIsLevelFromItsStart` show the rest.
 
 **Cost.** Each router takes a balance report at its next check of health. A word that cannot be levelled delays the drain by the 8 s that naming it takes.

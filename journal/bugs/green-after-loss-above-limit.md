@@ -17,6 +17,6 @@ It starts no sooner than 500 ms after the groups last changed, so that the last 
 
 Marking a replacement as filling was rejected: in a large cluster many filling servers turn off the claims of all.
 
-**Test.** `LeavingServersIT.afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevelOrNamed` had green at 151, 149 and 0 without the fix. It replaces a test that asked for yellow in the map alone, and counted no words. `UncheckedWordsTest` has the rule's cases.
+**Test.** `LeavingServersIT.afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevel` had green at 151, 149 and 0 without the fix. It replaces a test that asked for yellow in the map alone, and counted no words. `UncheckedWordsTest` has the rule's cases.
 
 **Cost.** While the words are in doubt, each check of health that would be green takes a balance report, and up to 500 ms more. Green comes later by the time that levelling takes: after a loss, a replacement can be given listings only some 6 s after it is in sync.

@@ -11,6 +11,6 @@ Kind: other
 
 **Fix.** Health is yellow until the server returns or is declared lost, and says so. Creating an index with `wait_for_active_shards=all` waits for the copies, and no longer for green.
 
-**Cost.** An operator must declare a dead server lost to get green.
+**Cost.** Green waits until the dead server is declared lost, which the coordinators [now do by themselves](retired-server-blocks-a-restart.md).
 
-**Test.** `OperatorSignalsIT.healthIsYellowUntilAReplacedServerIsDeclaredLost`.
+**Test.** `OperatorSignalsIT.aFrozenServerIsReplacedAndRetiredAndDeclaredLostAndThenJoinsAgainByItself`.

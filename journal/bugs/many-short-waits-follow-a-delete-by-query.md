@@ -11,6 +11,6 @@ Kind: lost data
 
 **Fix.** A request's waits are added up.
 
-**Test.** `LongWaitsTest.shortWaitsAddUp`.
+**Test.** A wait no longer has to be measured, since [any late write gives way](../order-of-arrival.md). `HeldUpWritesTest.aNewIdThatIsOnlySlowGivesWayToADeleteByQuery` holds that.
 
 **Cost.** Such a bulk changes the mapping, so any later delete by query in its index can get it refused, even one that would not match. By the allowance for drift, a request that takes over 12 s can also mistake a delete from just before it for a later one.

@@ -3,7 +3,7 @@
 Status: fixed
 Kind: test
 
-**How it showed.** `LeavingServersIT.aWordThatADrainMustPutAboveTheLimitIsNamedBeforeItStarts` failed once in CI, before its drain. Health already named the word.
+**How it showed.** A test of drains in `LeavingServersIT` failed once in CI, before its drain. Health already named the word.
 
 **The first cause.** The word's best spread is 1.25x, so it can be excused part-way through the bulk, with no room for one more listing. It stays named while writes have lately waited for it,
 and then [until its caps have fallen](excused-word-loses-its-name-early.md). The test looked once, straight after the bulk.

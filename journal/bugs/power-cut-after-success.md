@@ -11,6 +11,6 @@ Kind: lost data
 
 **Fix.** `DurableFiles` writes a draft, syncs it, renames it and syncs its folder, for all of these and for settings.
 
-**Test.** `SettingsFolderTest.everyFileAndEveryNameIsOnTheDiskWhenTheSettingsAreWhole` and `FaultsTest.anExportsNameIsOnTheDiskWhenItEnds` watch the syncs with the flight recorder.
+**Test.** `SettingsAdminTest.everyFileAndEveryNameIsOnTheDiskWhenTheSettingsAreWhole` and `FaultsTest.anExportsNameIsOnTheDiskWhenItEnds` watch the syncs with the flight recorder.
 
 **Cost.** Two syncs a file.

@@ -3,7 +3,7 @@
 Status: fixed
 Kind: wrong answer
 
-**Found by** a review of the differences from OpenSearch (K16).
+**Found by** a review of the differences from OpenSearch.
 
 **How it showed.** Among over 100,000 commoner words, "farrier" was corrected to "farmer" though a listing had it, and was never offered itself.
 

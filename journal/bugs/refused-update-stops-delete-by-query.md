@@ -11,4 +11,4 @@ Kind: other
 
 **Fix.** Only a noop gives its date. An update that turns into one on its second read settles again.
 
-**Test.** `UnloggedOutcomesTest.onlyANoopMakesEarlierRequestsGiveWay`.
+**Test.** None now. The fix was undone on purpose: [every outcome touches its id](../order-of-arrival.md), so a delete by query counts that match as a conflict. `UnloggedOutcomesTest.everyOutcomeMakesEarlierRequestsGiveWay` holds that rule.

@@ -11,6 +11,6 @@ Kind: other promise
 
 **Fix.** Each page tells the keepers again of all that the scroll has left with them. A scroll still gets the 404 if all three and the router restart between two pages.
 
-**Test.** `ScrollsUnderWritesIT.deferredListingsOutliveARollingRestart`.
+**Test.** [Pinned views](../pinned-views.md) have since replaced the deferred ids, and their test went with them. `ScrollsUnderWritesIT.aScrollOutlivesTheDeathOfEveryNode` holds the promise.
 
 **Cost.** A page takes time in proportion to the deferred ids, which go to the keepers again every 10 s.

@@ -11,6 +11,6 @@ Kind: wrong answer
 
 **Fix.** A page collects its hits by id. A listing whose sort values change can still be on two pages, as the manual says.
 
-**Test.** `ScrollsUnderWritesIT.aDeferredListingThatMovesOntoTheLastPageIsOnItOnce`.
+**Test.** [Pinned views](../pinned-views.md) have since replaced the deferred ids, and their test went with them. `ScrollsUnderWritesIT.editsOfSortValuesMoveNoListing` holds the promise.
 
 **Cost.** None.

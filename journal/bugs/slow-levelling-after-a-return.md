@@ -35,14 +35,14 @@ It did not come again in over 100 returns, most with each leader's plans and cou
 and the code had two ways to deal one. A server took the deal of a census whenever it had answered that census, even if its answer came too late to be counted, or it still took itself to be down. The means were then those of the others,
 a third too high for an index that it lacked, and it could grant moves up to 1.5x. A deal now names the servers that it was made without, and they take nothing from it. Nor does one that did not count itself.
 
-`LedgerTest.aServerWhoseStakeCameTooLateTakesNoRoomFromThatDeal` fails without the first of those rules. That this caused the standstill is a fit, and no proof. A server that misses a census keeps only the little room that it held back, until the next.
+A test failed without the first of those rules, and went when [the bank](../the-bank.md) replaced the census. That this caused the standstill is a fit, and no proof. A server that misses a census keeps only the little room that it held back, until the next.
 
 Twenty more runs of that command in a row, at loads of 19 to 166 on 32 cores, had 21 excesses at a return. Each lasted for one look, and no other promise was broken. At the old rate of 1 in 33, twenty runs would miss a standstill half of the time, so this is no proof either.
 
 Five later runs shared four cores with other tests. Six of their seven excesses lasted under 1 s. The other, after an emptied disk, lasted 2.99 s of the 3 s allowed.
 That was no standstill: 1,276 listings moved meanwhile, and the worst word fell from 1.68x to 1.31x. So a starved machine alone can pass the limit.
 
-A server is now levelled before it joins, so only [one that joins unlevelled](unlevel-at-a-return.md) could show it.
+A returning server now answers only once the words are level, so only [one that must answer before that](unlevel-at-a-return.md) could show it.
 `VerifyIT.promisesHoldWhileRealProcessesAreKilledAndFrozen` fails if it comes again, and the run's folder is kept.
 
 It costs writes a short wait just after a return.

@@ -12,6 +12,6 @@ Kind: other
 **Fix.** The newer note replaces the older one. That was not enough: a router that knew the older note trusted its own memory, a keeper could have missed the newer, and a router told no second note under one key within 10 s.
 Now a note counts only if all its versions are found. The router tries its own and then each keeper's, and tells a note again if its content differs.
 
-**Tests.** `KeepersTest.aNewerNoteTakesTheKeyOfAnOlderOne` and the three after it.
+**Tests.** `KeepersTest.aNoteKeepsItsKeyWhenAnotherAsksForIt`, since [a later fix](k13-cursor-gets-other-weights.md) gives the newer note another key.
 
 **Cost.** A cursor that still holds the older mark can get the newer weights. A page that ends in a 404 first asks the keepers for their notes.

@@ -12,4 +12,4 @@ The earlier tolerance of 0.25 s had hidden it. Sixteen copies of the test side b
 
 **Fix.** It asks again if the clock moved by over 2 ms meanwhile.
 
-**Test.** `QuietTest`, and `HugeDefinitionIT` unchanged.
+**Test.** `HugeDefinitionIT`, unchanged. Requests are now dated by [bounds](../order-of-arrival.md), which `DatedReadsTest` holds.

@@ -13,6 +13,6 @@ Kind: lost data
 
 **The same mistake elsewhere.** A late update with no upsert overwrote a field from a later one's `upsert`. In its own place it would have got a 404, and it now gets a 429.
 
-**Test.** `SupersededWritesTest.anUpdateThatALaterUpsertHasPassedIsJudgedByItsOwnUpsert`.
+**Test.** An update is [no longer superseded at all](late-upsert-loses-its-listing.md), and the tests on that page replace this one's.
 
 **Cost.** A 429 in that race.

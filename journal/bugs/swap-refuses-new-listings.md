@@ -13,6 +13,6 @@ Kind: other promise
 
 **Limit.** A request is still refused if it is older than those writes, or than its group's leader.
 
-**Test.** `ReachOfHoldupsTest.aDeletedIndexRefusesOnlyTheIdsThatWereWrittenLater` and the two after it, and `MovedAliasTest.aDeletionCountsAsALaterWriteUnlessTheAliasHasMovedOn`.
+**Test.** `ReachOfHoldupsTest.aDeletedIndexRefusesOnlyTheIdsThatWereWrittenLater` and the two after it, and `MovedAliasTest.butNotIfTheSameChangeMovesTheAlias`.
 
 **Cost.** Up to 320 KiB for each group that a server leads.

@@ -23,7 +23,7 @@ Marking the servers as filling was rejected: in a large cluster it turns off the
 
 A tester of that fix saw green at about 3x for under a second, for a word whose best is 1.34x: the census names it as unlevelable before its moves, and a named word is excused.
 A named word now ends the doubt only once it is within its raised cap. Words are matched by their keys, where a name in one index had excused the same text in another.
-`RedefinedWordIT.ifItCannotBeLevelHealthIsGreenOnlyOnceItIsNamedAndNearItsBest` failed without that.
+The test that failed without that is now `RedefinedWordIT.ifItsGroupsReachTooFewServersTheirMembersChangeBeforeTheSwitch`.
 
 The first test had accepted a name in place of a level word, and on four servers the word was always named, so it asserted nothing. It now takes the listings of a server that is in every group, and accepts no name.
 

@@ -33,7 +33,7 @@ a violation, and the exit code is not 0.
 Violations are counted in two rows. One has the excess that a server found on its return: the unbroken run of looks from that return, for at most 3 s, while the cluster says that a server is filling.
 The first whole look within 1.3x ends it. The other row has all the rest.
 
-`VerifyIT` allows only the first row. The original rule is its `noHealthyLookIsAboveTheLimitEvenAtAServersReturn`, which is expected to fail at times.
+`VerifyIT` allows only the first row. The original rule is its `noHealthyLookIsAboveTheLimitEvenAtAServersReturn`, which failed at times.
 Histories have format 6, which records whether a server was filling.
 
 For a time the first row ran for up to 15 s, and took in a new excess within 2 s of the return, which had been added after a failing run. A tester who wrote none of this judged that **weaker** than the argument above allows.

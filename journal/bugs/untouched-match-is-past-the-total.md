@@ -11,6 +11,6 @@ Kind: wrong answer
 
 **Fix.** A page passes whole only if the total has room for its edited listings and for all untouched ones, its own too. Otherwise each hit is [shown or deferred](../scrolls-under-writes.md) in turn, and the page keeps that order.
 
-**Test.** `ScrollsUnderWritesIT.listingsThatAreEditedIntoThePageThatReachesTheTotalFollowItsUntouchedOnes`.
+**Test.** [Pinned views](../pinned-views.md) have since replaced the deferred ids, and their test went with them. `ScrollsUnderWritesIT.aListingIsShownOnlyIfItMatchedAtTheStartAndStillDoes` holds the promise.
 
 **Cost.** That page takes a few more searches.

@@ -11,6 +11,6 @@ Kind: lost data
 
 **Fix.** They tell of the waits up to when the router met the move. Counting later ones would refuse the rest of a bulk that is adding fields to the new index.
 
-**Test.** `LongWaitsTest.theIndexThatTheAliasLeftDuringTheWaitIsToldOfIt`.
+**Test.** `MovedAliasTest.theIndexThatTheAliasLeftDuringTheWaitForAFieldIsAsked`.
 
 **Cost.** Such a write gives way to any later delete by query in the old index.

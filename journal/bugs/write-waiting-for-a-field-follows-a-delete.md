@@ -13,6 +13,6 @@ Kind: lost data
 
 A delete in a missing index is [noted by its id's group](../names-and-changes.md), which the write asks once the index exists. `MissingIndexTest` has that half.
 
-**Test.** `HeldUpWritesTest.aNewIdThatHasWaitedForTheCoordinatorsGivesWayToADeleteByQuery`.
+**Test.** A wait no longer has to be measured, since [any late write gives way](../order-of-arrival.md). `HeldUpWritesTest.aNewIdThatIsOnlySlowGivesWayToADeleteByQuery` holds that.
 
 **Cost.** A byte for each write. A new field can change what a query means, so such a request is refused even if the delete would not have matched it.
