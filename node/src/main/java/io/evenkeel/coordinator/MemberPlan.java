@@ -153,7 +153,7 @@ final class MemberPlan {
             .filter(_ -> !planned.containsKey(group.id()))
             .map(newcomer -> swap(group, newcomer, former))
             .filter(members -> map.machinesOf(members) == members.size())
-            .filter(members -> chooser.zonesOf(members) >= chooser.zonesOf(group.members()))
+            .filter(members -> keepsZones(group, members))
             .findFirst()
             .ifPresent(members -> set(group, members));
       }
@@ -299,13 +299,7 @@ final class MemberPlan {
 
   private void evenOut(Group group, int leaver) {
     int load = chooser.groupsOf(leaver);
-    int zones = chooser.zonesOf(group.members());
-    attempt(
-        group,
-        leaver,
-        joiner ->
-            chooser.groupsOf(joiner) <= load - 2
-                && chooser.zonesOf(swap(group, leaver, joiner)) >= zones);
+    attempt(group, leaver, joiner -> chooser.groupsOf(joiner) <= load - 2);
   }
 
   /** A server that is short of groups first takes seats beside the neighbours that it has. */
@@ -363,8 +357,13 @@ final class MemberPlan {
   private void attempt(Group group, int leaver, IntPredicate worthwhile) {
     if (mayImprove(group, leaver)) {
       searchesLeft--;
-      replace(group, leaver, ELECTIVE_LIMIT, levelToImprove, worthwhile);
+      IntPredicate harmless = joiner -> keepsZones(group, swap(group, leaver, joiner));
+      replace(group, leaver, ELECTIVE_LIMIT, levelToImprove, worthwhile.and(harmless));
     }
+  }
+
+  private boolean keepsZones(Group group, List<Integer> members) {
+    return chooser.zonesOf(members) >= chooser.zonesOf(group.members());
   }
 
   /** At most 24 groups change, or an eighth. */
