@@ -81,7 +81,7 @@ public final class RouterNode implements AutoCloseable {
               InstantSource.system());
       rehearse(settings, api.searcher(), api.searches());
       HttpServer http = HttpServer.start(settings, api.routes(), workers, memory, departure);
-      api.searcher().coordination().findProblemsWith(http::userProblems);
+      api.searcher().coordination().checkups().findProblemsWith(http::userProblems);
       http.onUserRemoved(user -> workers.execute(() -> api.endViewsOf(user)));
       return new RouterNode(network, threads, http, api.tasks());
     } catch (IOException | RuntimeException e) {

@@ -14,6 +14,7 @@ import io.evenkeel.placement.BalanceClient;
 import io.evenkeel.placement.bank.Lapse;
 import io.evenkeel.placement.report.History;
 import io.evenkeel.placement.steering.Means;
+import io.evenkeel.rest.Checkups.Checkup;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.Indexes;
@@ -47,8 +48,7 @@ public final class Balances {
   }
 
   /** Adds what is wrong with the cluster to a reply, with the words that no move can level. */
-  static void putProblems(
-      ObjectNode body, Coordination.Checkup checkup, Coordination coordination) {
+  static void putProblems(ObjectNode body, Checkup checkup, Coordination coordination) {
     Health health = checkup.health();
     List<String> unlevelable = coordination.unlevelable(patienceForWords(health)).join();
     ArrayNode all = body.putArray("problems");

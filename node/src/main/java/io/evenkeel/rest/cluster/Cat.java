@@ -8,6 +8,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.rest.Checkups.Checkup;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.Aliases;
 import io.evenkeel.rest.index.IndexExpression;
@@ -51,7 +52,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
   }
 
   private Table health() {
-    Coordination.Checkup checkup = coordination.checkup();
+    Checkup checkup = coordination.checkups().take();
     ClusterMap map = checkup.map();
     Health health = checkup.health();
     CopyCounts copies = CopyCounts.of(map);
@@ -142,7 +143,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
 
   private Table indices(Params params) {
     var table = new Table("health", "status", "index", "uuid", "pri", "rep", "docs.count");
-    Coordination.Checkup checkup = coordination.checkup();
+    Checkup checkup = coordination.checkups().take();
     ClusterMap map = checkup.map();
     select(params)
         .forEach(

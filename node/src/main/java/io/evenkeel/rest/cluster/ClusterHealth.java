@@ -9,8 +9,8 @@ import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
+import io.evenkeel.rest.Checkups.Checkup;
 import io.evenkeel.rest.Coordination;
-import io.evenkeel.rest.Coordination.Checkup;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
@@ -60,7 +60,7 @@ public final class ClusterHealth {
     Predicate<Checkup> awaited = awaited(params);
     Duration timeout = params.duration("timeout", DEFAULT_TIMEOUT);
     Checkup checkup =
-        coordination.awaitHealth(awaited, timeout.minusMillis(request.elapsedMillis()));
+        coordination.checkups().await(awaited, timeout.minusMillis(request.elapsedMillis()));
     boolean met = awaited.test(checkup);
     ObjectNode body = describe(checkup, !met);
     if (!hasIndex(checkup.map(), params)) {

@@ -9,6 +9,7 @@ import io.evenkeel.map.Health;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.BalanceClient;
+import io.evenkeel.rest.Checkups.Checkup;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.Platform;
 import io.evenkeel.vitals.VitalsClient;
@@ -39,7 +40,7 @@ public record ClusterMetrics(
     boolean servers = params.flag("servers", true);
     var standings = coordinators.standings();
     CompletableFuture<?> counted = servers ? addCounts(registry) : completedFuture(true);
-    Coordination.Checkup checkup = coordination.checkup();
+    Checkup checkup = coordination.checkups().take();
     ClusterMap map = checkup.map();
     Health health = checkup.health();
     Gauge status = gauge(registry, "health", "1 for the cluster's present health", "status");

@@ -13,6 +13,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.BalanceClient;
+import io.evenkeel.rest.Checkups.Checkup;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Traffic;
 import io.evenkeel.vitals.Sample;
@@ -54,7 +55,7 @@ public record Status(
     long uncounted = CopyCounts.uncountedShares(coordination.map());
     Map<String, Integer> listings = balance.listings().join();
     Overview overview = asked.join();
-    Coordination.Checkup checkup = coordination.checkup();
+    Checkup checkup = coordination.checkups().take();
     ClusterMap map = checkup.map();
     Health health = checkup.health();
     List<String> indexes = map.indexes().stream().map(IndexInfo::name).sorted().toList();

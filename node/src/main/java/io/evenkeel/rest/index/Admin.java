@@ -11,6 +11,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.Intent;
 import io.evenkeel.map.Wish;
+import io.evenkeel.rest.Checkups.Checkup;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
@@ -85,12 +86,12 @@ public final class Admin {
           Json.object().set(name, shown(indexes.define(name, request.body(), restored))));
     }
     indexes.create(name, request, restored);
-    Predicate<Coordination.Checkup> enough = checkup -> hasCopies(checkup.health(), wanted);
-    Predicate<Coordination.Checkup> decided = enough.or(Admin::waitsForRoom);
+    Predicate<Checkup> enough = checkup -> hasCopies(checkup.health(), wanted);
+    Predicate<Checkup> decided = enough.or(Admin::waitsForRoom);
     // The wait asks no server while the map is red, and so would not learn of the disks.
-    Coordination.Checkup first = coordination.checkup();
+    Checkup first = coordination.checkups().take();
     boolean ready =
-        enough.test(decided.test(first) ? first : coordination.awaitHealth(decided, timeout));
+        enough.test(decided.test(first) ? first : coordination.checkups().await(decided, timeout));
     return RestResponse.ok(acknowledged().put("shards_acknowledged", ready).put("index", name));
   }
 
@@ -108,7 +109,7 @@ public final class Admin {
         || (health.status() == Health.Status.YELLOW && health.wholeGroups() == health.groups());
   }
 
-  private static boolean waitsForRoom(Coordination.Checkup checkup) {
+  private static boolean waitsForRoom(Checkup checkup) {
     return checkup.health().status() == Health.Status.RED && checkup.hasFullDisk();
   }
 

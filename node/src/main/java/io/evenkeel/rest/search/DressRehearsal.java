@@ -95,14 +95,14 @@ public final class DressRehearsal {
   }
 
   public void start() {
-    coordination.warmingUp(true);
+    coordination.checkups().warmingUp(true);
     Thread.ofPlatform().name("rehearsal").daemon().start(this::run);
   }
 
   private void run() {
     try {
       for (long before = clients.total(); rehearse(before) != Extent.FULL; ) {
-        coordination.warmingUp(false);
+        coordination.checkups().warmingUp(false);
         long listings;
         do {
           before = clients.total();
@@ -118,7 +118,7 @@ public final class DressRehearsal {
     } catch (IOException | RuntimeException e) {
       LOG.warn("The rehearsal of searches failed", e);
     } finally {
-      coordination.warmingUp(false);
+      coordination.checkups().warmingUp(false);
     }
   }
 

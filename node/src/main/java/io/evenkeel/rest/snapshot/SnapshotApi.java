@@ -78,7 +78,7 @@ public record SnapshotApi(List<Route> routes, Supplier<Map<String, Long>> heldUp
                     .toList(),
             host.time);
     parts.start(host.threads, host.loop);
-    coordination.findProblemsWith(jobs::lateLogs);
+    coordination.checkups().findProblemsWith(jobs::lateLogs);
     var repositories = new Repositories(parts, coordination);
     var lists = new SnapshotLists(parts, repositories);
     return new SnapshotApi(
