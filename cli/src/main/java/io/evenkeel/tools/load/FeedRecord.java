@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.ClientJson;
-import io.evenkeel.tools.client.Request;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,22 +88,19 @@ final class FeedRecord {
 
   /** Only the admin can save it, and others could always load, so a failure is only noted. */
   void save(TargetIndex target) {
-    if (record.equals(saved)) {
-      return;
-    }
+    ObjectNode news = changes(saved, record);
     saved = record.deepCopy();
-    Definitions.Found index = target.find();
-    JsonNode before = index == null ? null : index.definition().at("/mappings/_meta");
-    if (before == null) {
+    Definitions.Found index = news.isEmpty() ? null : target.find();
+    if (index == null) {
       return;
     }
-    ObjectNode meta = merge(merge(ClientJson.object(), before), withoutEmptyObjects(record));
+    JsonNode before = index.definition().at("/mappings/_meta");
+    ObjectNode meta = merge(merge(ClientJson.object(), before), news);
     try {
       if (ClientJson.bytes(meta.path(FEEDS)).length > MAX_BYTES) {
         throw new CommandException("the record is full");
-      } else if (!meta.equals(before) && !meta.isEmpty()) {
-        Request put = Request.put(target.path() + "/_mapping", Map.of("_meta", meta));
-        new Retry().send(target.client(), put).orThrow();
+      } else if (!meta.equals(before)) {
+        target.addMeta(news, meta);
       }
     } catch (CommandException e) {
       System.out.printf(
@@ -136,11 +132,15 @@ final class FeedRecord {
     return into;
   }
 
-  private static ObjectNode withoutEmptyObjects(ObjectNode object) {
-    ObjectNode rest = ClientJson.object();
-    object.forEachEntry(
-        (key, value) ->
-            rest.set(key, value instanceof ObjectNode inner ? withoutEmptyObjects(inner) : value));
-    return rest.removeIf(value -> value.isObject() && value.isEmpty());
+  /** Only these are saved, so that what another load has saved meanwhile stays. */
+  private static ObjectNode changes(JsonNode before, JsonNode after) {
+    ObjectNode changes = ClientJson.object();
+    after.forEachEntry(
+        (key, value) -> {
+          if (!value.equals(before.get(key))) {
+            changes.set(key, value.isObject() ? changes(before.path(key), value) : value);
+          }
+        });
+    return changes.removeIf(value -> value.isObject() && value.isEmpty());
   }
 }

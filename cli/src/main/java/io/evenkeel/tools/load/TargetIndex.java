@@ -76,6 +76,18 @@ record TargetIndex(ClusterClient client, String name) {
     return JsonRows.parse(reply.orThrow().body()).path("fields");
   }
 
+  /** Adds to the mapping's {@code _meta} in one step. A router of 0.3.0 only takes it whole. */
+  void addMeta(JsonNode added, JsonNode whole) {
+    var retry = new Retry();
+    String path = path() + "/_mapping";
+    Response reply =
+        retry.send(client, Request.put(path + "?merge_meta=true", Map.of("_meta", added)));
+    if (lacks(reply, "merge_meta")) {
+      reply = retry.send(client, Request.put(path, Map.of("_meta", whole)));
+    }
+    reply.orThrow();
+  }
+
   /** Whether a router of an earlier release refused the parameter. */
   private static boolean lacks(Response reply, String parameter) {
     return reply.status() == 400 && reply.reason().contains("[" + parameter + "]");

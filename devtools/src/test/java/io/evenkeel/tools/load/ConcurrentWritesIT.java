@@ -1,12 +1,13 @@
 package io.evenkeel.tools.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import io.evenkeel.tools.client.Request;
 import io.evenkeel.tools.client.Response;
@@ -30,6 +31,9 @@ class ConcurrentWritesIT {
   private static final String WELDER = "{\"title\":\"Welder\"}";
   private static final Response LOST = new Response(502, new byte[] {'{', '}'});
 
+  private static final String UNKNOWN_PARAMETER =
+      "{\"error\":{\"reason\":\"request contains unrecognized parameter: [merge_meta]\"}}";
+
   private interface Interference {
     Response around(Supplier<Response> request);
   }
@@ -37,6 +41,8 @@ class ConcurrentWritesIT {
   private final TestCluster cluster = TestCluster.shared();
   private final AtomicReference<Interference> next = new AtomicReference<>(Supplier::get);
   private final AtomicReference<Interference> nextMapping = new AtomicReference<>(Supplier::get);
+
+  private volatile boolean mergesMeta = true;
 
   @TempDir Path folder;
 
@@ -149,7 +155,6 @@ class ConcurrentWritesIT {
   }
 
   @Test
-  @KnownBug(value = "simultaneous-loads-lose-a-record", failsAt = "the next file's value")
   void aFeedKeepsItsRecordIfAnotherIsLoadedBesideIt() throws Exception {
     cluster.send("PUT", "/jobs/_doc/9", "{\"id\":\"9\",\"title\":\"Welder\"}").orThrow();
     nextMapping.set(
@@ -166,6 +171,34 @@ class ConcurrentWritesIT {
     assertThat(source("5").json().path("role").asText())
         .as("the next file's value")
         .isEqualTo("\"Baker\"");
+  }
+
+  @Test
+  void aRecordUndoesNoChangeToTheRestOfTheMeta() throws Exception {
+    cluster.send("PUT", "/jobs", "{\"mappings\":{\"_meta\":{\"stage\":1}}}").orThrow();
+    cluster.send("PUT", "/jobs/_doc/9", "{\"id\":\"9\",\"title\":\"Welder\"}").orThrow();
+    nextMapping.set(
+        writeRecord -> {
+          cluster.send("PUT", "/jobs/_mapping", "{\"_meta\":{\"stage\":2}}").orThrow();
+          return writeRecord.get();
+        });
+
+    load("--id-field=id");
+
+    JsonNode meta = cluster.send("GET", "/jobs/_mapping", "").json().at("/jobs/mappings/_meta");
+    assertThat(meta.path("stage").asInt()).isEqualTo(2);
+    assertThat(meta.has("evenkeel_feeds")).isTrue();
+  }
+
+  @Test
+  void aRouterThatCannotMergeIsSentTheWholeRecord() throws Exception {
+    loadUnquoted("4\t\"Vet\"", "--no-quotes");
+    mergesMeta = false;
+
+    load("--id-field=id");
+
+    JsonNode feeds = cluster.send("GET", "/jobs/_mapping", "").json().findPath("evenkeel_feeds");
+    assertThat(feeds.path("ids")).hasSize(2);
   }
 
   /** Loads a row of a second feed, past the proxy. */
@@ -205,7 +238,9 @@ class ConcurrentWritesIT {
         reply =
             next.getAndSet(Supplier::get)
                 .around(() -> cluster.client().send(Request.ndjson(path, body)));
-      } else if (path.endsWith("/_mapping")) {
+      } else if (path.contains("merge_meta") && !mergesMeta) {
+        reply = new Response(400, UNKNOWN_PARAMETER.getBytes(UTF_8));
+      } else if (path.contains("/_mapping")) {
         reply = nextMapping.getAndSet(Supplier::get).around(plain);
       } else {
         reply = plain.get();

@@ -30,6 +30,7 @@ import java.util.function.Predicate;
 /** The endpoints that create, change, refresh and delete indexes. */
 public final class Admin {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  private static final String META = "_meta";
 
   private final Indexes indexes;
   private final Coordination coordination;
@@ -52,7 +53,7 @@ public final class Admin {
             .params(IndexExpression.PARAMETERS),
         change("put_mapping", this::putMapping)
             .on("PUT POST", "/{index}/_mapping", "/{index}/_mappings")
-            .params("write_index_only")
+            .params("write_index_only", "merge_meta")
             .params(IndexExpression.PARAMETERS)
             .body(Limits.JSON_BODY_BYTES),
         Route.blocking("simulate_dynamic_templates", Role.ADMIN, Admin::simulateTemplates)
@@ -144,16 +145,26 @@ public final class Admin {
   private RestResponse putMapping(RestRequest request) {
     request.params().choice("write_index_only", "false");
     ObjectNode mappings = request.requiredJson();
+    boolean merges = request.params().flag("merge_meta", false) && mappings.has(META);
     List<OpenIndex> selected = selectLatest(request);
     if (selected.isEmpty()) {
       throw ApiException.noSuchIndex(request.params().get("index", "_all"));
     }
     redefine(
         selected,
-        index -> Editions.withMappings(index.schema(), mappings, index.info().mappingVersion() + 1),
+        index ->
+            Editions.withMappings(
+                index.schema(),
+                merges ? withMetaOf(index, mappings) : mappings,
+                index.info().mappingVersion() + 1),
         name -> Wishes.toMap(name, mappings),
         request);
     return RestResponse.ok(acknowledged());
+  }
+
+  private static JsonNode withMetaOf(OpenIndex index, ObjectNode mappings) {
+    JsonNode meta = Templates.overlaid(index.schema().mappings().path(META), mappings.get(META));
+    return Json.object().<ObjectNode>setAll(mappings).set(META, meta);
   }
 
   /** Load scripts turn refreshes and replicas off and on again. Only such settings are taken. */

@@ -165,7 +165,7 @@ public final class Templates {
     return both.addAll(added);
   }
 
-  private static JsonNode overlaid(JsonNode lower, JsonNode upper) {
+  static JsonNode overlaid(JsonNode lower, JsonNode upper) {
     if (!lower.isObject() || !upper.isObject()) {
       return upper;
     }
