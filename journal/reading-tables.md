@@ -49,7 +49,7 @@ At first that needed only the id to be found. But 0.3.0 read `2026-0017` as `17`
 | MySQL's dump | 218, 148, 34, 0 | 332, 68, 0, 0 |
 | Tabs, with neither quotes nor escapes | 248, 147, 1, 4 | The same |
 
-The last four have a value such as `"27"` and no sign that quotes are text. Such a file is byte for byte a CSV with tabs.
+The last four have a value such as `"27"` and no sign that quotes are text. Most such files are [asked about](bugs/unquoted-table-loses-its-quotes.md) since then.
 
 Eight feeds were loaded by 0.3.0, and again by this build before and after the cluster's upgrade: workbooks and dumps with and without ids, and New York City's postings. Each kept its ids and its mapping. One dump with enclosed cells needed `--quotes` once.
 

@@ -24,7 +24,7 @@ Testers found seven XML feeds that `load` misread, most with exit code 0. The wo
 
 ## What is left
 
-A notice that has every key of the listings still loads as one. It is, byte for byte, a listing with one more field, and reporting those would fail ordinary feeds.
+A notice that has every key of the listings [can still load as one](bugs/notice-with-every-key-loads.md).
 Solr's `<str name="title">` loads by the general rule, as the lists `str` and `str_name`.
 
 ## Checked against 0.3.0

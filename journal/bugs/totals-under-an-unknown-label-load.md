@@ -1,14 +1,20 @@
 # A row of totals under an unknown label loads as a listing
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a review of [the fix for a workbook's totals](totals-row-loads-as-a-listing.md).
 
 **How it shows.** A CSV file of jobs that pay 12, 30 and 25 ends with `Ergebnis,,67`. That row is stored as the best-paid listing, and is not reported. `Total,,67` is.
 
-**Cause.** Text has no formulas and no table that declares its totals, so `TableRows` knows them only by a few labels.
+**Cause.** Text has no formulas and no table that declares its totals, so `TableRows` knew them only by a few labels.
 
-**Why it is open.** More labels would cover only more languages. A check of the sums would cover all, but it needs the decimal mark, which is settled after the rows are read. In a short file a real listing can equal the sum of those above it, too. It has not been tried.
+**Fix.** `Totals` keeps each column's sum under both decimal marks, for all rows and since the last subtotal. It reports a row whose numbers are all sums or means, and names `--no-notices`. Since a listing can be a sum by chance, the row must end the listings or lack a value that they all have. It needs three signs in all, of those two, a sum that is not round, three addends and six.
 
-**Test.** `TwoReadingsTest.aLastRowThatSumsUpTheOthersIsReportedWhateverItsLabel` is expected to fail.
+**Measured.** On tables of 2 to 200 of New York City's postings, with random columns, it found 723 of 749 rows of totals. It reported a listing in 1 of 5,400 tables without one.
+
+**Limit.** The rest are small or round sums of a few rows. `Cook,1`, `Vet,2`, `X,3` is also three listings, and reporting it would fail every table that numbers three rows. Totals above their rows are not checked.
+
+**Test.** `TwoReadingsTest.aRowThatSumsUpTheOthersIsReportedWhateverItsLabel` and `aListingMayBeASumByChance`.
+
+**Cost.** A table's numbers are parsed twice more in each pass. A `--dry-run` of 300,000 short rows took 8.8, 8.5 and 8.3 s, against 9.6, 9.1 and 8.7 s before, in turns on four cores. It used 7% more processor time.

@@ -9,6 +9,8 @@ enum DecimalMark {
   POINT('.', ','),
   COMMA(',', '.');
 
+  private static final String OTHER_SIGNS = ".,-+eE \u00A0\u202F";
+
   private final char mark;
   private final Pattern grouping;
   private final Pattern number;
@@ -31,9 +33,28 @@ enum DecimalMark {
   }
 
   @Nullable BigDecimal parse(String text) {
-    boolean mayBe = !text.isEmpty() && Character.isDigit(text.charAt(text.length() - 1));
-    return mayBe && number.matcher(text).matches()
-        ? new BigDecimal(grouping.matcher(text).replaceAll("").replace(mark, '.'))
-        : null;
+    if (text.isEmpty() || !isDigit(text.charAt(text.length() - 1))) {
+      return null;
+    }
+    // Most values are words, dates or plain numbers, and this spares them the patterns.
+    boolean plain = text.indexOf(mark) == text.lastIndexOf(mark);
+    for (int at = 0; at < text.length(); at++) {
+      char c = text.charAt(at);
+      if (!isDigit(c) && c != mark) {
+        if (OTHER_SIGNS.indexOf(c) < 0 || (c == '-' && at > 0 && isDigit(text.charAt(at - 1)))) {
+          return null;
+        }
+        plain = false;
+      }
+    }
+    if (!plain && !number.matcher(text).matches()) {
+      return null;
+    }
+    return new BigDecimal(
+        (plain ? text : grouping.matcher(text).replaceAll("")).replace(mark, '.'));
+  }
+
+  private static boolean isDigit(char c) {
+    return c >= '0' && c <= '9';
   }
 }

@@ -131,6 +131,7 @@ final class DialectSurvey {
     // Many tables are written without quoting, and there a quote swallows rows up to the next one.
     boolean maySwallow = openQuoteLine > 0 && lines.width > 1 && lines.even > lines.uneven;
     if (!dump && !maySwallow) {
+      requireNeededQuotes();
       return true;
     }
     Rows plain = escapes ? rows(new Dialect(separator, false, true)).orElse(lines) : lines;
@@ -144,6 +145,16 @@ final class DialectSurvey {
       throw twoReadings(quoteLine, "could be part of its value, as in a database's dump");
     }
     return !dump || evenIfQuoted;
+  }
+
+  /** Tabs and bars are seldom in text, so many writers of them never quote. */
+  private void requireNeededQuotes() throws IOException {
+    if (quoteLine > 0 && !guardsQuotes && separator != ',' && separator != ';') {
+      long line = NeedlessQuotes.find(table, separator, width == 0);
+      if (line > 0) {
+        throw twoReadings(line, "could be part of its value, since other text has none");
+      }
+    }
   }
 
   /** Whether quotes make fewer rows, and most of the lines that they take in would be even. */

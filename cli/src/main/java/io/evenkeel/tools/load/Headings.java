@@ -165,7 +165,7 @@ final class Headings {
   }
 
   /** Whether it is a number, a date or the like, as a heading seldom is. */
-  private static boolean isTyped(String cell) {
+  static boolean isTyped(String cell) {
     return cell.length() <= 4 * Values.SHORT
         && (DecimalMark.parseEither(cell) != null
             || Values.isAmount(cell)

@@ -10,18 +10,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the rows of JSON or XML on, but reports an object that is about the feed, such as its
  * terms of use. An object is surely a listing if it has an id or a title, or half of its keys are
  * those of the one before or after it. Any other is a notice if such listings lack most of its
  * keys. Any object may be one, wherever it lies, if it lacks keys that all the others have, and
- * most of its keys besides an id and a title are its own. Only the user can say, so it is reported
- * too.
+ * most of its keys besides an id and a title are its own. So may the first or the last, if it alone
+ * has a key named like terms of use. Only the user can say, so these are reported too.
  */
 final class Notices implements Consumer<FileRow> {
   /** How many later rows the first is compared with. */
   private static final int ROWS_AHEAD = 32;
+
+  private static final Pattern TERMS =
+      Pattern.compile(
+          "(?i)\\P{L}*(legal|terms|copyright|licen[cs]e|disclaimer|attribution|notice)(\\P{L}?(notice|of.?(use|service)))?");
 
   private final Consumer<FileRow> sink;
   private final Deque<FileRow> waiting = new ArrayDeque<>();
@@ -42,6 +48,8 @@ final class Notices implements Consumer<FileRow> {
   private record Outline(Set<String> keys, List<JsonNode> idsAndTitles) {}
 
   private long objects;
+  private FileRow.@Nullable Listing first;
+  private FileRow.@Nullable Listing latest;
   private Set<String> previous = Set.of();
 
   Notices(Consumer<FileRow> sink) {
@@ -55,6 +63,8 @@ final class Notices implements Consumer<FileRow> {
       if (listing.id() != null || keys.stream().anyMatch(this::identifies)) {
         listingKeys.addAll(keys);
       }
+      first = first == null ? listing : first;
+      latest = listing;
       count(listing, keys);
       learn(keys, previous);
       previous = keys;
@@ -98,7 +108,7 @@ final class Notices implements Consumer<FileRow> {
   private void passOn(FileRow row) {
     if (row instanceof FileRow.Listing listing
         && listing.stored() == null
-        && (isNotice(listing) || standsApart(keys(listing)))) {
+        && (isNotice(listing) || standsApart(keys(listing)) || statesTerms(listing))) {
       String why =
           "its keys (%s) are unlike the listings', so it looks like a notice; remove it from the file, or pass --no-notices if it is a listing"
               .formatted(Quote.all(keys(listing)));
@@ -120,6 +130,15 @@ final class Notices implements Consumer<FileRow> {
             .count();
     // One key for another is a listing that spells a name differently.
     return lacked > 0 && own + lacked > 2;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal rows may lie in one line.
+  private boolean statesTerms(FileRow.Listing row) {
+    return objects > 2
+        && (row == first || row == latest)
+        && keys(row).stream()
+            .filter(key -> uses.getOrDefault(key, 0L) == 1)
+            .anyMatch(TERMS.asMatchPredicate());
   }
 
   private boolean isNotice(FileRow.Listing row) {

@@ -33,6 +33,7 @@ final class TableRows {
   private final Shape shape;
   private final char separator;
   private final Consumer<FileRow> sink;
+  private final Totals totals;
   private final List<Line> sample = new ArrayList<>();
   private List<String> names;
   private long headingsLine;
@@ -41,6 +42,7 @@ final class TableRows {
     this.shape = shape;
     this.separator = separator;
     this.sink = sink;
+    totals = new Totals(sink);
     names = Headings.fieldNames(shape.columns(), shape.mapped());
     sink.accept(new FileRow.Columns(shape.columns(), names, separator));
   }
@@ -72,11 +74,18 @@ final class TableRows {
     if (!sample.isEmpty()) {
       takeHeadings();
     }
+    totals.finish();
   }
 
   private void take(Line line) {
     if (!names.isEmpty()) {
-      sink.accept(row(line));
+      List<String> cells = line.cells();
+      FileRow row = row(line, cells);
+      if (shape.noNotices()) {
+        sink.accept(row);
+      } else {
+        totals.add(row, cells);
+      }
     } else if (sample.add(line) && sample.size() > SAMPLE_ROWS) {
       takeHeadings();
     }
@@ -100,9 +109,8 @@ final class TableRows {
     sample.clear();
   }
 
-  private FileRow row(Line row) {
+  private FileRow row(Line row, List<String> cells) {
     long line = row.number();
-    List<String> cells = row.cells();
     if (cells.size() < names.size()
         || !cells.stream().skip(names.size()).allMatch(String::isEmpty)) {
       return new FileRow.Unreadable(

@@ -31,7 +31,7 @@ final class Values {
 
   /** Whether this is how people write "no value" where a number or a date belongs. */
   static boolean isPlaceholder(String text) {
-    return PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT));
+    return text.length() <= SHORT && PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT));
   }
 
   /** Whether this is a number with a currency or a unit. */

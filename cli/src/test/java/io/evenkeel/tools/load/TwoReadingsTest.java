@@ -5,8 +5,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenkeel.runtime.CommandException;
-import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,27 +46,76 @@ class TwoReadingsTest {
     assertThatThrownBy(() -> read(file)).hasMessageContainingAll("000' on line", "--decimal-mark");
   }
 
-  @Test
-  @KnownBug(value = "totals-under-an-unknown-label-load", failsAt = "the listings")
-  void aLastRowThatSumsUpTheOthersIsReportedWhateverItsLabel() throws IOException {
-    String table = "title,city,pay\nCook,York,12\nVet,Hull,30\nNurse,Bath,25\n%s,,67\n";
-    assertThat(read(table.formatted("Total")).rows().getLast()).contains("row of totals");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "title,city,pay/Cook,York,12/Vet,Hull,30/Nurse,Bath,25/*Ergebnis,,67",
+        "title,city,pay/Cook,York,12/Vet,Hull,30/*,,42",
+        "title,pay/Cook,12/Vet,30/Nurse,25/*合計,67",
+        "id,title,pay/1,Cook,12/2,Vet,30/*Razem,alle,42",
+        "title;city;pay/Koch;Ulm;1.200,50 €/Arzt;Hof;3.000 €/*Ergebnis;-;4.200,50 €",
+        "title,city,pay/Cook,York,$1.33/Vet,Hull,$1.33/Nurse,Bath,$1.33/*In all,,$4.00",
+        "title,city,pay,posts/Cook,York,12,1/Vet,Hull,30,2/Nurse,Bath,25,9/*In all,,22.3,12",
+        "title,city,pay/Cook,York,12/Vet,Hull,30/Nurse,Bath,25/*Suma,,67/*Media,,22.33",
+        "title,city,pay/A,York,12/B,York,30/C,York,25/*York,,67/D,Ely,5/E,Ely,7/F,Ely,1/*Ely,,13/*Both,,80"
+      })
+  void aRowThatSumsUpTheOthersIsReportedWhateverItsLabel(String marked) throws IOException {
+    List<String> lines = List.of(marked.split("/", -1));
+    List<String> rows = read(marked.replace("*", "").replace('/', '\n')).rows();
 
-    assertThat(read(table.formatted("Ergebnis")).rows())
-        .as("the listings")
-        .noneMatch(row -> row.startsWith("5: {"));
+    assertThat(rows.stream().map(row -> row.contains("totals") && row.contains("--no-notices")))
+        .isEqualTo(lines.stream().skip(1).map(line -> line.startsWith("*")).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,city/1,Cook,York/2,Vet,Hull/3,Nurse,",
+        "title,posts/Cook,1/Vet,1/Nurse,1/Porter,3",
+        "title,city,pay/Cook,York,12/Vet,Hull,30/Nurse,Bath,42",
+        "title,city,pay/Cook,York,12/Vet,Hull,12/Nurse,Bath,12/Porter,,12",
+        "title,city,pay/Cook,York,12/Vet,Hull,30/Nurse,Bath,25/Chef,Ely,67/Porter,Ely,9",
+        "id,title,city,pay/1,Cook,York,12/2,Vet,Hull,30/3,Nurse,Bath,25/4,Chef,,67"
+      })
+  void aListingMayBeASumByChance(String table) throws IOException {
+    assertThat(read(table.replace('/', '\n')).rows()).allMatch(row -> row.endsWith("}"));
   }
 
   @Test
-  @KnownBug(value = "unquoted-table-loses-its-quotes", failsAt = "the quoted value")
-  void quotesThatNoWriterOfCsvWouldNeedAreKeptOrAskedAbout() throws IOException {
-    try {
-      assertThat(read("title\tclub\nCook\tThe Mill\nSinger\t'27'\n").rows().getLast())
-          .as("the quoted value")
-          .isEqualTo("3: {'title':'Singer','club':'\\'27\\''}");
-    } catch (CommandException refusal) {
-      assertThat(refusal).hasMessageContaining("--no-quotes");
-    }
+  void theUserMaySayThatASumIsAListing() throws IOException {
+    var trusted =
+        new Shape(
+            null, null, 0, List.of(), false, null, null, List.of(), null, true, null, Map.of());
+
+    assertThat(Sample.read(folder, "title,pay\nCook,12\nVet,30\nNurse,25\nChef,67", trusted).rows())
+        .endsWith("5: {'title':'Chef','pay':67}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "title\tclub\nCook\tThe Mill\nSinger\t'27'",
+        "title|club\nCook|The Mill\nSinger|'The Vault'",
+        "title\tmotto\nCook\t\nBaker\t'Early!'",
+        "title\tmotto\nCook\tA 12' pan\nBaker\t'Up, up'"
+      })
+  void quotesThatNoWriterOfCsvWouldNeedAreAskedAbout(String table) {
+    assertThatThrownBy(() -> read(table)).hasMessageContainingAll("line 3", "--no-quotes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "title\tpay\tposted\n'Cook'\t12.5\t2026-01-31\n'Vet'\tNA\t2026-02-01",
+        "'title'\t'city'\n'Cook'\t'York'",
+        "title\tcity\nNight cook\t'York, UK'",
+        "title\tcity\nCook\t'New York'",
+        "title\tcity\nCook\t''\nVet\t'NA'",
+        "title\tcity\nCook\t'York'\nVet\t'A\tB'",
+        "title,city\nCook,'York'\nVet,Hull"
+      })
+  void quotesThatSomeWriterWouldPutThereEnclose(String table) throws IOException {
+    assertThat(read(table).rows()).allMatch(row -> row.endsWith("}") && !row.contains("\\'"));
   }
 
   @Test

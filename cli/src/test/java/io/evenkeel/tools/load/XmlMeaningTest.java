@@ -17,6 +17,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An XML feed loads as its publisher meant it, or {@code load} asks. */
 class XmlMeaningTest {
+  private static final String ROW = "<row><id>1</id><title>Cook</title></row>";
+  private static final String NOTICE =
+      "<row><id>0</id><title>Terms</title><%1$s>Name us</%1$s></row>";
+
   @TempDir Path folder;
 
   @Test
@@ -172,12 +176,26 @@ class XmlMeaningTest {
         .hasMessageContaining("lines 1 and 51");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"legal", "termsOfUse", "copyright_notice"})
+  void aNoticeWithEveryKeyOfTheListingsIsKnownByTheNameOfItsOwn(String key) throws IOException {
+    String notice = NOTICE.formatted(key);
+    String rows = ROW.repeat(40);
+
+    assertThat(read("<a>" + notice + rows + "</a>").rows().getFirst()).contains("--no-notices");
+    assertThat(read("<a>" + rows + notice + "</a>").rows().getLast()).contains("--no-notices");
+    assertThat(read("<a>" + rows + notice + rows + "</a>").rows())
+        .as("a listing in mid-file may have a licence")
+        .noneMatch(row -> row.contains("--no-notices"));
+    assertThat(read("<a>" + notice + notice.replace("Terms<", "Vet<") + rows + "</a>").rows())
+        .as("and so may two")
+        .noneMatch(row -> row.contains("--no-notices"));
+  }
+
   @Test
   @KnownBug(value = "notice-with-every-key-loads", failsAt = "the notice")
   void aNoticeWithEveryKeyOfTheListingsIsReported() throws IOException {
-    String row = "<row><id>1</id><title>Cook</title></row>";
-    String notice = "<row><id>0</id><title>Terms</title><legal>Name us</legal></row>";
-    List<String> rows = read("<a>" + notice + row.repeat(3) + "</a>").rows();
+    List<String> rows = read("<a>" + NOTICE.formatted("text") + ROW.repeat(3) + "</a>").rows();
     assertThat(rows).hasSize(4);
 
     assertThat(rows.getFirst()).as("the notice").contains("--no-notices");
