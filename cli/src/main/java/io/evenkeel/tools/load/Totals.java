@@ -75,7 +75,8 @@ final class Totals {
 
     void addHeld() {
       for (int column = 0; column < numbers.size(); column++) {
-        if (numbers.get(column) instanceof BigDecimal number) {
+        BigDecimal number = numbers.get(column);
+        if (number != null) {
           at(all, column).add(number.doubleValue());
           at(group, column).add(number.doubleValue());
         }
@@ -86,7 +87,8 @@ final class Totals {
       boolean found = false;
       for (int column = 0; column < numbers.size(); column++) {
         Sum sum = at(sums, column);
-        if (numbers.get(column) instanceof BigDecimal number && sum.count > 0) {
+        BigDecimal number = numbers.get(column);
+        if (number != null && sum.count > 0) {
           if (sum.isTotal(number)) {
             found |= sum.nonzero > 1 && sum.signs(number) + (last && gap ? 2 : 1) >= SIGNS_NEEDED;
           } else if (sum.isMean(number)) {
