@@ -42,6 +42,10 @@ final class Comparison {
     contentIds.compare(batch);
   }
 
+  Namesakes namesakes() {
+    return namesakes;
+  }
+
   /** Throws if the user must say what is to happen. */
   void finish() {
     hitIds.requireNoOtherListings();

@@ -4,11 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
 import io.evenkeel.tools.client.ClientJson;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * How earlier loads read the feeds of an index, kept in its mapping's {@code _meta}. Whoever
@@ -19,6 +22,16 @@ final class FeedRecord {
   private static final String FEEDS = "evenkeel_feeds";
   private static final String ID_TYPES = "evenkeel_id_types";
   private static final int MAX_BYTES = 256 << 10;
+
+  /** Whether the user vouched for an id field. Like feeds may differ in that. */
+  enum IdUse {
+    NAMED,
+    GUESSED;
+
+    private String key() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
 
   private final ObjectNode record = ClientJson.object();
   private JsonNode saved;
@@ -39,31 +52,39 @@ final class FeedRecord {
     return record.withObjectProperty(FEEDS).withObjectProperty(name);
   }
 
-  /**
-   * The id fields of the recorded feeds that are like one with these fields, each with whether the
-   * user named it. An empty name stands for content.
-   */
-  Map<String, Boolean> idFields(Set<String> fields) {
-    var found = new LinkedHashMap<String, Boolean>();
+  /** The id fields of the recorded feeds that are like one with these fields. "" is content. */
+  Map<String, Set<IdUse>> idFields(Set<String> fields) {
+    var found = new LinkedHashMap<String, Set<IdUse>>();
     for (Map.Entry<String, JsonNode> feed : section("ids").properties()) {
       List<String> theirs = List.of(feed.getKey().split("\n", -1));
       if (2 * theirs.stream().filter(fields::contains).count()
           > Math.min(theirs.size(), fields.size())) {
         feed.getValue()
-            .forEachEntry((id, named) -> found.merge(id, named.asBoolean(), Boolean::logicalAnd));
+            .forEachEntry(
+                (id, uses) ->
+                    Stream.of(IdUse.values())
+                        .filter(use -> uses.has(use.key()))
+                        .forEach(found.computeIfAbsent(id, _ -> EnumSet.noneOf(IdUse.class))::add));
       }
     }
     found.keySet().removeIf(id -> !id.isEmpty() && !fields.contains(id));
     return found;
   }
 
+  Set<IdUse> idUses(Set<String> fields, String id) {
+    return idFields(fields).getOrDefault(id, Set.of());
+  }
+
   boolean hasIdField(String id) {
     return section("ids").valueStream().anyMatch(feed -> feed.has(id));
   }
 
-  void addIdField(Set<String> fields, String id, boolean named) {
-    if (!idFields(fields).containsKey(id)) {
-      section("ids").withObjectProperty(String.join("\n", new TreeSet<>(fields))).put(id, named);
+  void addIdField(Set<String> fields, String id, IdUse use) {
+    if (!idUses(fields, id).contains(use)) {
+      section("ids")
+          .withObjectProperty(String.join("\n", new TreeSet<>(fields)))
+          .withObjectProperty(id)
+          .put(use.key(), true);
     }
   }
 

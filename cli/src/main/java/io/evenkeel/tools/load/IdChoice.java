@@ -1,44 +1,37 @@
 package io.evenkeel.tools.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.CommandException;
-import io.evenkeel.tools.client.ClientJson;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the field of a file's ids where the user named none. An empty name stands for content.
- * Feeds may have the same fields, and not every load leaves a record, so the surest sign comes
- * first: where the index has the file's unchanged rows.
+ * Picks the field of a file's ids where the user named none, and records it. An empty name stands
+ * for content. Feeds may have the same fields, and not every load leaves a record, so the surest
+ * sign comes first: where the index has the file's unchanged rows.
  */
 final class IdChoice {
   private static final int MAX_FIELDS_TRIED = 100;
-  private static final int MAX_ID_BYTES = 512;
-
-  private record Trial(String field, String id, JsonNode row) {}
 
   private final FileSurvey survey;
   private final FeedRecord record;
   private final FieldPlan plan;
   private final boolean sameFeed;
+  private final boolean append;
 
-  IdChoice(FileSurvey survey, FeedRecord record, FieldPlan plan, boolean sameFeed) {
+  IdChoice(FileSurvey survey, FeedRecord record, FieldPlan plan, boolean sameFeed, boolean append) {
     this.survey = survey;
     this.record = record;
     this.plan = plan;
     this.sameFeed = sameFeed;
+    this.append = append;
   }
 
   /** The index is null if it does not exist. */
@@ -48,14 +41,27 @@ final class IdChoice {
     String own = likeliest(fields.stream().filter(name -> !survey.isExtension(name)).toList());
     String picked = own.isEmpty() ? likeliest : own;
     List<String> recorded = List.copyOf(record.idFields(fields).keySet());
-    List<String> usual =
-        Stream.concat(recorded.stream(), Stream.of(picked, likeliest)).distinct().toList();
-    Optional<String> proven = Optional.empty();
-    if (index != null) {
-      List<String> others =
-          Stream.concat(Stream.of(""), fields.stream()).limit(MAX_FIELDS_TRIED).toList();
-      proven = proven(index, usual, picked).or(() -> proven(index, others, picked));
-    }
+    List<String> tried =
+        Stream.of(recorded, List.of(picked, likeliest, ""), fields)
+            .flatMap(Collection::stream)
+            .distinct()
+            .limit(MAX_FIELDS_TRIED)
+            .toList();
+    var evidence =
+        new IdEvidence(
+            index == null ? List.of() : survey.sample(),
+            tried,
+            plan.converter(),
+            plan.idConverter(plan.idTypes(record.idTypes())));
+    Optional.ofNullable(index).ifPresent(evidence::lookUp);
+    List<String> inUse =
+        tried.stream().filter(one -> evidence.listingsWithIdsFrom(one) > 0).toList();
+    evidence.discountRowsWithout(
+        Stream.of(recorded, List.of(picked), inUse)
+            .flatMap(List::stream)
+            .filter(one -> !one.isEmpty())
+            .toList());
+    Optional<String> proven = proven(evidence, tried, recorded);
     String field = proven.orElseGet(() -> unproven(index, recorded, picked, likeliest));
     if (sameFeed && field.equals(likeliest) && !field.equals(picked)) {
       throw new CommandException(
@@ -66,60 +72,40 @@ final class IdChoice {
       throw new CommandException(
           "The table has an _id column and another of ids; pass --id-field _id, or --same-feed for the ids that earlier loads gave it.");
     }
+    if (sameFeed && !append && index != null && proven.isEmpty() && !inUse.contains(field)) {
+      // A lone listing may have its id in some field by chance, as 1 in a count of posts.
+      int fewest = field.isEmpty() && recorded.isEmpty() ? 1 : 2;
+      Stream<String> rivals =
+          inUse.stream().filter(one -> evidence.listingsWithIdsFrom(one) >= fewest);
+      requireOne(Stream.concat(Stream.of(field), rivals).toList());
+      requireInUse(index, field, recorded.contains(field));
+    }
+    if (!recorded.contains(field) || (!sameFeed && proven.isEmpty())) {
+      record.addIdField(fields, field, FeedRecord.IdUse.GUESSED);
+    }
     return field;
   }
 
-  /**
-   * The first of the fields under whose values the index has the most rows unchanged. A row that
-   * lacks the picked field says nothing for content, since it is stored there under either choice.
-   */
-  private Optional<String> proven(TargetIndex index, List<String> fields, String picked) {
-    Converter converter = plan.converter();
-    Converter forIds = plan.idConverter(plan.idTypes(record.idTypes()));
-    var trials = new ArrayList<Trial>();
-    for (FileRow.Listing row : survey.sample()) {
-      ObjectNode stored = row.fields().deepCopy();
-      try {
-        converter.convert(stored);
-      } catch (Converter.Misread neverStored) {
-        continue;
-      }
-      JsonNode source = JsonRows.parse(ClientJson.bytes(stored));
-      boolean lacksId = !picked.isEmpty() && Ids.guessed(picked).stated(row) == null;
-      for (String field : fields) {
-        if (field.isEmpty() && lacksId) {
-          continue;
-        }
-        Ids.Id id =
-            field.isEmpty()
-                ? new Ids.Id(Ids.ofContent().fromContent(forIds.forId(row.written())), true)
-                : Ids.from(field).stated(row);
-        if (id != null && id.text().getBytes(UTF_8).length <= MAX_ID_BYTES) {
-          trials.add(new Trial(field, id.text(), source));
-        }
-      }
+  /** The field under whose values the index has the most rows unchanged, if it has any. */
+  private Optional<String> proven(IdEvidence evidence, List<String> tried, List<String> recorded) {
+    List<String> proven = tried.stream().filter(one -> evidence.unchangedRows(one) > 0).toList();
+    if (proven.isEmpty()) {
+      return Optional.empty();
     }
-    Map<String, Stored> found =
-        index.read(trials.stream().map(Trial::id).distinct().toList(), true);
-    var proofs = new LinkedHashMap<String, Integer>();
-    fields.forEach(field -> proofs.put(field, 0));
-    for (Trial trial : trials) {
-      Stored there = requireNonNull(found.get(trial.id()));
-      if (there.found() && agree(trial.row(), there.source())) {
-        proofs.merge(trial.field(), 1, Integer::sum);
-      }
+    Comparator<String> strength =
+        Comparator.comparingLong(evidence::equalRows)
+            .thenComparingLong(evidence::unchangedRows)
+            .thenComparing(recorded::contains)
+            .thenComparingLong(evidence::listingsWithIdsFrom);
+    String best = proven.stream().reduce(BinaryOperator.maxBy(strength)).orElseThrow();
+    if (sameFeed) {
+      requireOne(
+          proven.stream()
+              .filter(one -> strength.compare(one, best) == 0)
+              .filter(one -> one.equals(best) || evidence.differ(one, best))
+              .toList());
     }
-    return proofs.entrySet().stream()
-        .filter(field -> field.getValue() > 0)
-        .reduce((best, next) -> next.getValue() > best.getValue() ? next : best)
-        .map(Map.Entry::getKey);
-  }
-
-  /** Whether they share most of the row's fields, and differ in none of those. */
-  private static boolean agree(JsonNode row, JsonNode listing) {
-    List<String> shared = row.propertyStream().map(Map.Entry::getKey).filter(listing::has).toList();
-    return 2 * shared.size() > row.size()
-        && shared.stream().allMatch(key -> row.get(key).equals(listing.get(key)));
+    return Optional.of(best);
   }
 
   private String unproven(
@@ -135,14 +121,33 @@ final class IdChoice {
         && index.hasIdsFrom(picked, recorded.getFirst())) {
       rivals.add(picked);
     }
-    if (rivals.size() == 1) {
-      return rivals.getFirst();
-    } else if (!sameFeed && rivals.contains(picked)) {
+    if (!sameFeed && rivals.contains(picked)) {
       return picked; // As with no record. Nothing is replaced on its word.
     }
-    throw new CommandException(
-        "Feeds like this one have ids from %s, and no unchanged row shows which it is; pass --id-field or --content-ids."
-            .formatted(String.join(" or ", rivals.stream().map(IdChoice::describe).toList())));
+    return requireOne(rivals);
+  }
+
+  private static String requireOne(List<String> rivals) {
+    if (rivals.size() > 1) {
+      throw new CommandException(
+          "Feeds like this one have ids from %s, and no unchanged row shows which it is; pass --id-field or --content-ids."
+              .formatted(String.join(" or ", rivals.stream().map(IdChoice::describe).toList())));
+    }
+    return rivals.getFirst();
+  }
+
+  /** Otherwise the file's earlier copy had other ids, and its listings would be doubled. */
+  private static void requireInUse(TargetIndex index, String field, boolean recorded) {
+    boolean inUse =
+        field.isEmpty()
+            ? index.findId(Ids::mayBeFromContent).isPresent()
+            : recorded || index.hasIdsFrom(field, "");
+    if (!inUse && index.findId(_ -> true).isPresent()) {
+      throw new CommandException(
+          "No listing of the index has its id from %s, so an earlier copy of this file had other ids; pass --id-field, or for a new feed %s."
+              .formatted(
+                  describe(field), field.isEmpty() ? "--content-ids" : "leave out --same-feed"));
+    }
   }
 
   static String describe(String field) {

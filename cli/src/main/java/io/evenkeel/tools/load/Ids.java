@@ -140,6 +140,15 @@ final class Ids {
         choice == Choice.GUESSED);
   }
 
+  /** The id that a field of a row or a listing gives, if any. */
+  static @Nullable String in(JsonNode fields, String field) {
+    Id id =
+        fields instanceof ObjectNode object
+            ? from(field).stated(new FileRow.Listing(0, object, null))
+            : null;
+    return id == null ? null : id.text();
+  }
+
   /** Whether the row is refused if it states no id. */
   boolean mustBeStatedBy(FileRow.Listing row) {
     return choice == Choice.NAMED || (choice == Choice.GUESSED && row.id() != null);

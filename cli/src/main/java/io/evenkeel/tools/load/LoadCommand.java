@@ -10,6 +10,7 @@ import io.evenkeel.tools.client.ClientJson;
 import io.evenkeel.tools.client.ClientOptions;
 import io.evenkeel.tools.client.ClusterClient;
 import io.evenkeel.tools.client.Request;
+import io.evenkeel.tools.load.FeedRecord.IdUse;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -277,7 +278,7 @@ public final class LoadCommand implements Callable<Integer> {
     show(survey, plan);
     var allowed = new Comparison.Allowed(sameFeed, append || contentIds);
     if (found != null && survey.isRespelled(idPath)) {
-      respelledIds = RespelledIds.find(file, ids(), target, plan.converter(), allowed);
+      respelledIds = RespelledIds.find(file, idPath, target, plan.converter(), allowed);
     }
     var comparison = new Comparison(target, allowed, ids().guessedField());
     if (found != null && needsComparison(survey)) {
@@ -285,7 +286,10 @@ public final class LoadCommand implements Callable<Integer> {
       var unheard = new RowTally(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
       pass("Matching", file, survey, loaders.to(reads::add, unheard));
       reads.finish();
-      comparison.finish();
+      idNamed = lastRowWins(survey, comparison.namesakes());
+      if (!idNamed) {
+        comparison.finish();
+      }
     }
     ObjectNode additions = plan.addedMappings();
     if (filled == null) {
@@ -428,23 +432,39 @@ public final class LoadCommand implements Callable<Integer> {
       return;
     } else if (idField != null) {
       idPath = survey.requireField("--id-field", idField);
-    } else if (!contentIds && survey.lacksIds()) {
-      idPath = new IdChoice(survey, record, plan, sameFeed).field(index);
-      idNamed = sameFeed && record.idFields(fields).getOrDefault(idPath, false);
-      if (sameFeed && !append && idPath.isEmpty() && index != null) {
-        requireContentIds(index);
-      }
     }
-    if (survey.lacksIds()) {
-      record.addIdField(fields, idPath, idNamed);
+    if (!survey.lacksIds()) {
+      return;
+    } else if (idField == null && !contentIds) {
+      idPath = new IdChoice(survey, record, plan, sameFeed, append).field(index);
+      return;
     }
+    // Listings that no record accounts for may be of a feed whose ids repeat.
+    if (idNamed
+        && index != null
+        && record.idUses(fields, idPath).isEmpty()
+        && index.hasIdsFrom(idPath, "")) {
+      record.addIdField(fields, idPath, IdUse.GUESSED);
+    }
+    record.addIdField(fields, idPath, idNamed ? IdUse.NAMED : IdUse.GUESSED);
   }
 
-  private static void requireContentIds(TargetIndex index) {
-    if (index.findId(_ -> true).isPresent() && index.findId(Ids::mayBeFromContent).isEmpty()) {
+  /** Whether a file that repeats an id is of a feed that was first loaded with --id-field. */
+  private boolean lastRowWins(FileSurvey survey, Namesakes namesakes) {
+    Set<IdUse> uses = record.idUses(survey.fields().keySet(), idPath);
+    if (!sameFeed
+        || append
+        || !uses.contains(IdUse.NAMED)
+        || !namesakes.areInFile()
+        || namesakes.areInIndex()) {
+      return false;
+    } else if (uses.contains(IdUse.GUESSED)) {
       throw new CommandException(
-          "No listing of the index has its id from content, so an earlier copy of this file had other ids; pass --id-field, or --content-ids for a new feed.");
+          "Some rows share their %s, and of the feeds like this one only some had --id-field; pass --id-field %s for the last such row to win, or add --append to keep all."
+              .formatted(Quote.of(idPath), idPath));
     }
+    System.out.println("Of rows with one id the last wins, since the feed had --id-field.");
+    return true;
   }
 
   private Ids ids() {

@@ -11,6 +11,7 @@ import io.evenkeel.tools.load.BulkItem.Guard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Settles ids that come from a field which was only guessed. Nothing in a row tells an edit from
@@ -31,9 +32,21 @@ final class Namesakes {
   private final LongObjectHashMap<String> outOfTurn = new LongObjectHashMap<>();
 
   private long placed;
+  private boolean inFile;
+  private boolean inIndex;
 
   Namesakes(boolean sameFeed) {
     this.sameFeed = sameFeed;
+  }
+
+  /** Whether two of the rows that were matched have one id. */
+  boolean areInFile() {
+    return inFile;
+  }
+
+  /** Whether the index has a listing such as {@code 7~2} for one of those rows. */
+  boolean areInIndex() {
+    return inIndex;
   }
 
   /** Settles a guessed id. Call it in the file's order. */
@@ -80,6 +93,7 @@ final class Namesakes {
     private void match(BulkItem item) {
       String inTurn = taken.free(item.id(), 1).getFirst();
       String id = taken.take(choose(item));
+      inFile |= !inTurn.equals(item.id());
       if (!id.equals(inTurn)) {
         outOfTurn.put(seen, id);
       }
@@ -96,6 +110,9 @@ final class Namesakes {
         List<String> free = taken.free(item.id(), count);
         fetch(free);
         List<Stored> old = free.stream().map(id -> requireNonNull(stored.get(id))).toList();
+        for (int i = 0; i < old.size(); i++) {
+          inIndex |= old.get(i).found() && !free.get(i).equals(item.id());
+        }
         int equal = old.stream().map(Stored::source).toList().indexOf(listing);
         for (int i = 0; equal < 0 && i < old.size(); i++) {
           equal = old.get(i).isRowOf(item) ? i : -1;
@@ -129,6 +146,13 @@ final class Namesakes {
         throw new CommandException(
             "The index has other listings under this file's values of %s, such as %s on line %d; pass --same-feed or --id-field %s to replace them, or --content-ids to keep them."
                 .formatted(Quote.of(idField), Quote.of(item.id()), item.line(), Quote.of(idField)));
+      }
+      String theirs = Ids.in(requireNonNull(stored.get(best)).source(), idField);
+      if (theirs != null
+          && Stream.of(item.id(), best, Ids.in(listing, idField)).noneMatch(theirs::equals)) {
+        throw new CommandException(
+            "The row on line %d would replace the listing %s, whose %s is %s, so that its id is from another field; pass --id-field or --content-ids."
+                .formatted(item.line(), Quote.of(best), Quote.of(idField), Quote.of(theirs)));
       }
       return best;
     }

@@ -25,7 +25,7 @@ final class RespelledIds {
 
   private record Row(String id, String former, FileRow.Listing listing) {}
 
-  private final Ids ids;
+  private final String idField;
   private final TargetIndex target;
   private final Converter converter;
   private final List<Row> batch = new ArrayList<>();
@@ -38,21 +38,21 @@ final class RespelledIds {
   private long equal;
   private @Nullable Row unlike;
 
-  private RespelledIds(Ids ids, TargetIndex target, Converter converter) {
+  private RespelledIds(String idField, TargetIndex target, Converter converter) {
     this.converter = converter;
-    this.ids = ids;
+    this.idField = idField;
     this.target = target;
   }
 
   /** By each id, the former spelling under which alone the index has it. */
   static Map<String, String> find(
       ListingFile file,
-      Ids ids,
+      String idField,
       TargetIndex target,
       Converter converter,
       Comparison.Allowed allowed)
       throws IOException {
-    var found = new RespelledIds(ids, target, converter);
+    var found = new RespelledIds(idField, target, converter);
     file.readAhead("Matching", found::add);
     return found.finish(allowed);
   }
@@ -132,7 +132,6 @@ final class RespelledIds {
   }
 
   private @Nullable String idIn(ObjectNode fields) {
-    Ids.Id id = ids.stated(new FileRow.Listing(0, fields, null));
-    return id == null ? null : id.text();
+    return Ids.in(fields, idField);
   }
 }

@@ -164,7 +164,7 @@ record TargetIndex(ClusterClient client, String name) {
     String id = hit.path("_id").asText();
     return field.isEmpty()
         ? Ids.mayBeFromContent(id)
-        : id.equals(hit.path("_source").path(field).asText());
+        : id.equals(Ids.in(hit.path("_source"), field));
   }
 
   /** What stands for a mapping of the fields that are stored but not mapped, by their paths. */

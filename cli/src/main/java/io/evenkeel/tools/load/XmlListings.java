@@ -88,20 +88,31 @@ final class XmlListings {
 
   private static boolean competes(XmlOutline one, XmlOutline listing) {
     return one.all().anyMatch(listing::equals)
-        ? isLikely(one)
+        ? isLikely(one) || !isJob(listing)
         : areNested(one, listing) || isJob(one) || areAlike(one, listing);
   }
 
   /** One element may be an error's reply, and what repeats may be a part of the only listing. */
   private static boolean isPlainlyRows(XmlOutline element, XmlOutline document) {
-    boolean mayBePart =
-        !hasTitle(element)
-            && document
-                .all()
-                .anyMatch(
-                    above ->
-                        above.all().anyMatch(element::equals) && width(above) > width(element) + 1);
-    return (isRow(element) || element.repeats()) && !mayBePart;
+    return (isRow(element) || element.repeats())
+        && document
+            .all()
+            .filter(above -> above.all().skip(1).anyMatch(element::equals))
+            .noneMatch(above -> mayBePart(element, above));
+  }
+
+  /** A feed's root has a few fields of its own, but seldom an id. */
+  private static boolean mayBePart(XmlOutline element, XmlOutline above) {
+    List<String> own =
+        above
+            .members()
+            .filter(one -> one.elements().isEmpty() && !one.equals(element))
+            .map(XmlOutline::name)
+            .toList();
+    boolean hasId = own.size() > 1 && own.stream().anyMatch(Ids::isUsualName);
+    boolean likeAListing = hasId || (own.size() > 2 && above.path().contains("."));
+    return (likeAListing && !isRow(element))
+        || (!hasTitle(element) && width(above) > width(element) + 1);
   }
 
   /** The paths that hold something, and lie neither in a listing nor above one. */

@@ -167,6 +167,23 @@ class XmlMeaningTest {
         .hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<stellen><stelle><id>1</id><ort>Bonn</ort>%s</stelle></stellen>",
+        "<stellen><stelle><was>Koch</was><ort>Bonn</ort><plz>1</plz>%s</stelle></stellen>",
+        "<stelle><id>1</id><ort>Bonn</ort>%s</stelle>"
+      })
+  void theOnlyListingsInnerListIsNotTakenForTheListings(String file) {
+    for (String key : List.of("title", "rang")) {
+      String contact =
+          "<kontakt><%1$s>Dr</%1$s><name>Abel</name><tel>1</tel></kontakt>".formatted(key);
+
+      assertThatThrownBy(() -> read(file.formatted(contact.repeat(2))))
+          .hasMessageContaining("--rows");
+    }
+  }
+
   @Test
   void twoTablesThatShareAnElementAreRefused() {
     String job = "<object pk='1'><title>Cook</title><city>Ely</city></object>\n";

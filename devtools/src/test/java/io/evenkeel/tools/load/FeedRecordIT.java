@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A later file of a feed is read as the first was. */
 class FeedRecordIT {
@@ -42,7 +44,7 @@ class FeedRecordIT {
   @Test
   void aFeedWithNoRecordKeepsItsIdsBesideALikeOne() throws Exception {
     load("id,ref,title\n1,A,Cook\n");
-    send("PUT", "/jobs/_mapping", "{'_meta': {}}");
+    forget();
     load("id,ref,title,pay\n9,B,Vet,30\n", "--id-field=ref");
 
     load("id,ref,title\n1,A,Cook\n");
@@ -76,10 +78,110 @@ class FeedRecordIT {
     assertThat(source("A")).contains("Chef");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFeedKeepsItsNamesakesBesideOneWhoseIdWasNamed(boolean recorded) throws Exception {
+    String namesakes = "job_id,title,city\nB,Cook,York\nB,Cook,Hull\n";
+    load(namesakes);
+    if (!recorded) {
+      forget();
+    }
+    load("job_id,title,city\nA,Vet,Bath\n", "--id-field=job_id");
+
+    load(namesakes, "--same-feed");
+
+    assertThat(source("B") + source("B~2")).contains("York", "Hull");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andIsAskedAboutItsFirstOnes(boolean recorded) throws Exception {
+    String one = "job_id,title,city\nB,Cook,York\n";
+    String two = one + "B,Cook,Hull\n";
+    load(one);
+    if (!recorded) {
+      forget();
+    }
+    load("job_id,title,city\nA,Vet,Bath\n", "--id-field=job_id");
+
+    assertThatThrownBy(() -> load(two, "--same-feed")).hasMessageContaining("--append");
+    load(two, "--same-feed", "--append");
+
+    assertThat(ids()).containsExactlyInAnyOrder("A", "B", "B~2");
+  }
+
+  @Test
+  void aListingWithTheSameBoilerplateIsNoUnchangedRow() throws Exception {
+    String second = "id,position,country,type\n1,Nurse,UK,Permanent\n";
+    load("id,title,country,type\n1,Cook,UK,Permanent\n");
+    load(second, "--content-ids");
+
+    load(second, "--same-feed");
+    assertThatThrownBy(() -> load(second.replace("Nurse", "Vet"), "--same-feed"))
+        .hasMessageContaining("--id-field");
+
+    assertThat(ids()).hasSize(2);
+    assertThat(source("1")).contains("Cook");
+  }
+
+  @Test
+  void aRowNumberIsNotTakenForTheIdThatItSometimesEquals() throws Exception {
+    String file = "id,ref,title\n1,1,Cook\n2,3,Vet\n3,4,Nurse\n";
+    load(file, "--id-field=ref");
+    for (String copy : List.of(file, file.replace("Vet", "Chef").replace("Nurse", "Porter"))) {
+      forget();
+      load(copy, "--same-feed");
+    }
+    forget();
+
+    assertThatThrownBy(() -> load("id,ref,title\n1,1,Baker\n3,9,Driver\n", "--same-feed"))
+        .hasMessageContaining("from another field");
+
+    assertThat(ids()).containsExactlyInAnyOrder("1", "3", "4");
+    assertThat(source("3")).contains("Chef");
+  }
+
+  @Test
+  void aRowWithoutTheFeedsIdIsNoProofOfIdsFromContent() throws Exception {
+    load("ref,title\nA,Cook\n", "--id-field=ref");
+    load("ref,title\nA,Cook\n,Porter\n");
+
+    load("ref,title\nA,Chef\n,Porter\n", "--same-feed");
+    forget();
+    assertThatThrownBy(() -> load("ref,title\nA,Baker\n,Porter\n", "--same-feed"))
+        .hasMessageContaining("--id-field");
+
+    assertThat(ids()).hasSize(2);
+    assertThat(source("A")).contains("Chef");
+  }
+
+  @Test
+  void aLaterCopyTakesNoIdFieldThatNoListingHas() throws Exception {
+    load("job_id,title\nA,Cook\n");
+    forget();
+
+    assertThatThrownBy(() -> load("id,job_id,title\n1,A,Chef\n", "--same-feed"))
+        .hasMessageContaining("--id-field");
+    load("id,job_id,title\n1,A,Cook\n", "--same-feed");
+
+    assertThat(ids()).containsExactly("A");
+  }
+
+  @Test
+  void recordedRowsAreAskedAboutOnceWhatHoldsThemRepeats() throws Exception {
+    String one =
+        "<stelle><ort>Bonn</ort>%s</stelle>"
+            .formatted("<kontakt><title>Dr</title></kontakt>".repeat(2));
+    load("<stellen>" + one + "</stellen>");
+
+    assertThatThrownBy(() -> load("<stellen>" + one + one + "</stellen>"))
+        .hasMessageContainingAll("'stellen.stelle'", "--rows");
+  }
+
   @Test
   void aLostRecordDoublesNothing() throws Exception {
     load("ref,title\nA,Cook\nB,Vet\n", "--id-field=ref");
-    send("PUT", "/jobs/_mapping", "{'_meta': {}}");
+    forget();
 
     assertThatThrownBy(() -> load("ref,title\nA,Chef\n", "--same-feed"))
         .hasMessageContaining("--id-field");
@@ -273,6 +375,11 @@ class FeedRecordIT {
     Path file = Files.writeString(folder.resolve("feed"), text);
     Stream<Object> usual = Stream.of(file, "--url=" + cluster.url(), "--index=jobs");
     InProcess.run(new LoadCommand(), Stream.concat(usual, Stream.of(options)).toArray());
+  }
+
+  /** Leaves the index as release 0.3.0 or a user who is not the admin would. */
+  private void forget() {
+    send("PUT", "/jobs/_mapping", "{'_meta': {}}");
   }
 
   private List<String> ids() {
