@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
+import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.HeldListings;
@@ -15,6 +16,7 @@ import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.index.segment.Uninverted;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
@@ -34,6 +36,7 @@ import java.util.WeakHashMap;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Finds them in the postings of this server's search index, where every member has them all. */
@@ -63,6 +66,11 @@ final class PostingsFinder implements WordFinder {
         CountedEdition.editionsOf(List.of(index)),
         lent -> CountedEdition.of(index).forEach(edition -> lookup.add(edition, lent, words)));
     return lookup.complete ? new ArrayList<>(lookup.found) : null;
+  }
+
+  /** Adds those of a segment's slots whose field has any of the terms. */
+  private interface Marker {
+    void mark(TermField field, int[] terms, int slots, Slots having);
   }
 
   private final class Lookup {
@@ -103,11 +111,13 @@ final class PostingsFinder implements WordFinder {
         return;
       }
       boolean all = keys.contains(SteeredWords.EVERY_LISTING);
-      if (!all && (!segment.isResident() || segment instanceof Uninverted)) {
+      if (!all && !segment.isResident()) {
         complete = false;
         return;
       }
-      Slots having = all ? live.slots() : having(segment, schema, keys);
+      Marker marker =
+          segment instanceof Uninverted ? PostingsFinder::markByTokens : this::markByPostings;
+      Slots having = all ? live.slots() : having(segment, schema, keys, marker);
       for (int slot = 0; slot < segment.size(); slot++) {
         if (having.has(slot) != 0 && live.isLive(slot) && picked.test(slot)) {
           BytesRef id = segment.id(slot, buffer);
@@ -120,22 +130,44 @@ final class PostingsFinder implements WordFinder {
     }
 
     /** The slots that have any of the words, themselves or in their nested objects. */
-    private Slots having(Segment segment, Schema schema, Set<Long> keys) {
-      Slots all = Slots.range(0, segment.size());
+    private Slots having(Segment segment, Schema schema, Set<Long> keys, Marker marker) {
       var any = new Slots(segment.size());
-      var one = new Slots(segment.size());
       for (FieldWords field : FieldWords.in(segment, schema)) {
-        for (int term : termsOf(field, keys)) {
-          field.terms().postings(term, postings).match(all, one);
-          any.or(one);
+        int[] terms = termsOf(field, keys);
+        if (terms.length > 0) {
+          marker.mark(field.terms(), terms, segment.size(), any);
         }
       }
       for (List<Children> ofPath : segment.children().values()) {
         for (Children objects : ofPath) {
-          objects.addParents(having(objects.segment(), schema, keys), any, new Batch());
+          objects.addParents(having(objects.segment(), schema, keys, marker), any, new Batch());
         }
       }
       return any;
+    }
+
+    private void markByPostings(TermField field, int[] terms, int slots, Slots having) {
+      Slots all = Slots.range(0, slots);
+      var one = new Slots(slots);
+      for (int term : terms) {
+        field.postings(term, postings).match(all, one);
+        having.or(one);
+      }
+    }
+  }
+
+  /** For a delta without postings. That is still far cheaper than analysing its listings. */
+  private static void markByTokens(TermField field, int[] terms, int slots, Slots having) {
+    IntHashSet wanted = IntHashSet.from(terms);
+    var buffer = new TokenBuffer();
+    for (int slot = 0; slot < Math.min(slots, field.slots()); slot++) {
+      IntsRef tokens = field.tokens(slot, buffer);
+      for (int at = tokens.offset; at < tokens.offset + tokens.length; at++) {
+        if (wanted.contains(tokens.ints[at])) {
+          having.add(slot / Long.SIZE, 1L << slot);
+          break;
+        }
+      }
     }
   }
 

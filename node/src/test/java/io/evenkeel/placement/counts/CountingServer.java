@@ -164,7 +164,10 @@ abstract class CountingServer {
   }
 
   Change change(int group) {
-    String id = "id" + random.nextInt(900);
+    return change(group, "id" + random.nextInt(900));
+  }
+
+  Change change(int group, String id) {
     Listing before = store.groups.get(group).get(id);
     int server = random.nextBoolean() ? self : self + 1;
     Listing after =

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.delta.Delta;
+import io.evenkeel.index.segment.Slots;
 import io.evenkeel.placement.counts.WordFinder.Found;
 import io.evenkeel.placement.steering.ServedWord;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -31,12 +32,7 @@ class PostingsFinderTest extends CountingServer {
 
   @Test
   void itFindsATermInAnyFieldAtAnyDepthAndOnlyOnItsServer() {
-    for (int n = 0; n < 30; n++) {
-      String word = "w" + n;
-      assertThat(find(0, new ServedWord(self, schema.keyOf(word))))
-          .isNotEmpty()
-          .isEqualTo(expected(each -> each.owner().server() == self && has(each, word)));
-    }
+    assertEachWordIsFound();
   }
 
   @Test
@@ -70,10 +66,25 @@ class PostingsFinderTest extends CountingServer {
   }
 
   @Test
-  void itCannotTellFromADeltaThatALoadHasLeftWithoutPostings() {
+  void aDeltaThatALoadOrAStartHasLeftWithoutPostingsGivesTheSame() {
+    for (int n = 0; n < 2 * Slots.RUN; n++) {
+      change(1, "more" + n);
+    }
     editions().forEach(edition -> index(edition, Delta::storedView));
 
-    assertThat(find(0, new ServedWord(self, schema.keyOf("w1")))).isNull();
+    assertEachWordIsFound();
+    assertThat(find(0, new ServedWord(self, schema.keyOf("n.k=all"))))
+        .hasSizeGreaterThan(Slots.RUN / 2)
+        .isEqualTo(expected(each -> each.owner().server() == self));
+  }
+
+  private void assertEachWordIsFound() {
+    for (int n = 0; n < 30; n++) {
+      String word = "w" + n;
+      assertThat(find(0, new ServedWord(self, schema.keyOf(word))))
+          .isNotEmpty()
+          .isEqualTo(expected(each -> each.owner().server() == self && has(each, word)));
+    }
   }
 
   private List<Found> find(long firstHash, ServedWord... words) {
