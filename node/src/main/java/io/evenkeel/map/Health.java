@@ -129,19 +129,28 @@ public record Health(
     return servers(map, State.DOWN).stream().filter(id -> !retired.contains(id)).toList();
   }
 
-  /** This health, but no better than yellow while a server is down. */
+  /**
+   * This health, but no better than yellow while a server is down. A retired one is only named
+   * while it may be there to stay, since an upgrade waits for green after each machine.
+   */
   public Health withDownServers(ClusterMap map) {
+    Health health =
+        status == Status.GREEN && !missed(map).isEmpty()
+            ? new Health(
+                Status.YELLOW, problems, groups, wholeGroups, unwritableGroups, unreadableGroups)
+            : this;
     List<Integer> retired = retired(map);
-    if (!retired.isEmpty()) {
-      return with(
-          Status.YELLOW,
-          "Retired: %s. Each is declared lost when every group has been whole for %d s or a little more. Until then the feature level cannot rise, and coordinators that restart can change no index."
-              .formatted(names(map, retired), Retirement.LENGTH.toSeconds()));
+    if (retired.isEmpty()) {
+      return health;
     }
-    return status == Status.GREEN && !missed(map).isEmpty()
-        ? new Health(
-            Status.YELLOW, problems, groups, wholeGroups, unwritableGroups, unreadableGroups)
-        : this;
+    boolean ends = map.featureLevel() >= Retirement.SURE_LEVEL;
+    return health.with(
+        ends ? Status.YELLOW : Status.GREEN,
+        "Retired: %s. Each is declared lost when every group has been whole for %d s or a little more%s. Until then the feature level cannot rise, and coordinators that restart can change no index."
+            .formatted(
+                names(map, retired),
+                Retirement.LENGTH.toSeconds(),
+                ends ? "" : ", under an upgraded coordinator"));
   }
 
   /** This health, but no better than yellow while groups split. */

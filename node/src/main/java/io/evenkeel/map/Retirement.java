@@ -15,6 +15,9 @@ public final class Retirement {
   /** For so long every group must have been whole without the server. */
   public static final Duration LENGTH = Duration.ofSeconds(30);
 
+  /** Below this feature level, the leading coordinator may be one that ends no retirement. */
+  static final int SURE_LEVEL = 18;
+
   private final Duration leastDown;
   private final Map<Replica, Long> downSinceNanos = new HashMap<>();
   private final Map<Replica, Long> wholeSinceNanos = new HashMap<>();

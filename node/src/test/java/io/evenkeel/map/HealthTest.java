@@ -3,6 +3,7 @@ package io.evenkeel.map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Health.Status;
+import io.evenkeel.runtime.FeatureLevel;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,7 @@ class HealthTest {
   void aDeadServerIsRetiredOnceNoGroupNeedsItAndHealthSaysWhatItHoldsUp() {
     var state = new MapState(3, MapState.Snapshot.of(layOut(4, List.of(0, 1, 2))));
     state.apply(List.of(new Command.MarkServer(state.map().server(3).replica(), false)));
+    state.apply(List.of(state.map().raising(FeatureLevel.NEWEST)));
     ClusterMap whole = state.map();
     Health health = Health.of(whole, 4).withDownServers(whole).withFilling(whole).withZones(whole);
     assertThat(health.status()).isEqualTo(Status.YELLOW);
@@ -103,6 +105,18 @@ class HealthTest {
     var state = new MapState(3, MapState.Snapshot.of(layOut(4, from)));
     state.apply(List.of(new Command.SetMembers(0, from, to)));
     return state;
+  }
+
+  @Test
+  void inAnUpgradeItIsNamedButLeavesHealthGreen() {
+    var state = new MapState(3, MapState.Snapshot.of(layOut(4, List.of(0, 1, 2))));
+    state.apply(List.of(new Command.MarkServer(state.map().server(3).replica(), false)));
+    state.apply(List.of(state.map().raising(FeatureLevel.OLDEST)));
+
+    Health health = Health.of(state.map(), 4).withDownServers(state.map());
+
+    assertThat(health.status()).isEqualTo(Status.GREEN);
+    assertThat(health.problems()).singleElement().asString().contains("Retired: server-3");
   }
 
   private static ClusterMap layOut(int servers, List<Integer> members) {
