@@ -208,7 +208,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [A copy of a cluster that shares its repository can supply a third cluster's restore](copy-supplies-a-third-clusters-restore.md) | Partly fixed |
-| [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
+| [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not a bug |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
 | [A notice that has every key of the listings loads as one](notice-with-every-key-loads.md) | Open |
 | [An index from before 0.3.0 misses plurals under `jobs` until it is redefined](old-index-misses-plurals.md) | Open |
@@ -251,6 +251,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Six small wrong answers about aliases and definitions](definition-wrong-answers.md) | Fixed |
 | [Small differences from OpenSearch in the document API](document-api-small-differences.md) | Fixed |
 | [Dotted keys made several values of one range or completion](dotted-bounds-match-every-value.md) | Fixed |
+| [In the upgrade, a point in dotted keys was acknowledged and not found](dotted-keys-in-an-upgrade.md) | Fixed |
 | [An update by dotted keys left a listing at its old place too](dotted-update-keeps-the-old-point.md) | Fixed |
 | [`drain --wait` said that a full server held nothing, and never ended for a dead one](drain-wait.md) | Fixed |
 | [A dump whose ids have a backslash is doubled by its first load after 0.2.0](dump-ids-change-after-upgrade.md) | Fixed |
@@ -520,6 +521,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Mending a group of well-compressed listings filled the heap](mending-pages-fill-the-heap.md) | Fixed |
 | [A cluster that restarted in the middle of an upgrade never came back](mixed-coordinators-never-restart.md) | Fixed |
 | [A bulk waited for silent coordinators once for each listing with a new field](new-field-bulk-hangs.md) | Fixed |
+| [A field that was added during the upgrade closed its index on 0.3.0's nodes](new-mapping-closes-the-index-in-an-upgrade.md) | Fixed |
 | [One small listing in each of many n-gram indexes ended the servers at every start](ngram-indexes-kill-servers.md) | Fixed |
 | [Disks with no free inodes ended searches, while writes were taken](no-inodes-end-searches.md) | Fixed |
 | [A server does not start when the temporary folder is mounted noexec](noexec-temporary-folder.md) | Fixed |
@@ -578,6 +580,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One listing, definition or query could end a process through analysis](unbounded-analysis.md) | Fixed |
 | [A Java without `Unsafe` or the Vector API passed for a damaged index](unfit-java-passes-for-damage.md) | Fixed |
 | [Listings with unique links ran servers out of heap](unique-keywords-fill-the-heap.md) | Fixed |
+| [The upgrade's wait for green never ended if a server had ever died](upgrade-waits-for-ever-beside-a-retired-server.md) | Fixed |
 | [A hundred large listings ended a router while they waited for a turn at analysis](waiting-listings-kill-router.md) | Fixed |
 | [A server that only one following coordinator reached was never marked down](walled-off-server-stays-up.md) | Fixed |
 | [Averages over millions of matches ran every server out of heap](wide-metrics-kill-servers.md) | Fixed |
@@ -729,6 +732,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [After a leader's pause, the later of two edits was refused](later-write-is-refused-as-earlier.md) | Fixed |
 | [`latest` refused a snapshot that no round had followed](latest-refuses-a-fresh-snapshot.md) | Fixed |
 | [A leader that loses large packets evicts its sound followers](leader-without-large-packets.md) | Fixed |
+| [After a start or in a load, leaders analysed whole groups to find a few listings](leaders-read-whole-groups-after-a-start.md) | Fixed |
 | [A load took every server far past its memory limit](load-overruns-the-memory-limit.md) | Fixed |
 | [`load` refused the definition that it had created the index from](load-refuses-its-own-word-list.md) | Fixed |
 | [`latest` was refused for a log that was turned on after every server was replaced](log-turned-on-after-new-servers-refuses-latest.md) | Fixed |

@@ -1,6 +1,6 @@
 # A range facet on a float can differ from OpenSearch's at its bounds
 
-Status: not shown
+Status: not a bug
 Kind: wrong answer
 
 **Found by** a tester of the clients. With `"to": 2.3`, OpenSearch 3.5.0 counted the float 2.3, and Evenkeel did not.

@@ -1,8 +1,11 @@
 package io.evenkeel.schema;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.FieldNames;
 import io.evenkeel.schema.Schema.Checked;
 import io.evenkeel.schema.analysis.Budget;
+import io.evenkeel.schema.json.SourceWalker;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
 import java.util.ArrayList;
@@ -15,6 +18,9 @@ import java.util.stream.LongStream;
 
 /** Reads listings' sources by a schema, with none of its fields hidden. */
 public final class Sources {
+  /** A server of an earlier level makes a value of each dotted key by itself. */
+  private static final int GATHERED_LEVEL = 18;
+
   private final Schema schema;
 
   Sources(Schema schema) {
@@ -39,6 +45,33 @@ public final class Sources {
             ValueCollector::new,
             ListingReader.IGNORE);
     return new Checked(values.finish().words(schema.wordSpace()).hashes(), new byte[0], null);
+  }
+
+  /**
+   * Throws a 400 if a server of an earlier release may index this valid listing, and would leave
+   * out part of a point or a completion.
+   *
+   * @param featureLevel the cluster's, which says whether it may have such a server
+   */
+  public void requireReadableAt(int featureLevel, byte[] source) {
+    if (featureLevel >= GATHERED_LEVEL) {
+      return;
+    }
+    SourceWalker.walk(
+        parseSource(source),
+        "",
+        slot -> {
+          int dot = slot.path().lastIndexOf('.');
+          boolean isPart =
+              FieldNames.of(slot.key()).contains(".") && !slot.path().endsWith(".input");
+          Mapped.Leaf field = isPart ? schema.field(slot.path().substring(0, dot)) : null;
+          if (field != null && !(field.type() instanceof FieldType.Range)) {
+            throw ApiException.badRequest(
+                "[%s] can be given as dotted keys only once every node is upgraded"
+                    .formatted(field.path()));
+          }
+          return true;
+        });
   }
 
   /** As {@link Schema#analyse}, but only of the fields whose paths pass a test. */

@@ -378,6 +378,9 @@ final class PendingAction {
               : action.lenient()
                   ? asRebuilt(index.schema(), source, featureLevel)
                   : index.schema().check(source);
+      if (!action.lenient()) {
+        index.schema().sources().requireReadableAt(featureLevel, source);
+      }
     } catch (ApiException refusal) {
       refusedByMapping = true;
       throw refusal;

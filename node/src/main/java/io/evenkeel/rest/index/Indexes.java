@@ -462,7 +462,7 @@ public final class Indexes {
 
   private boolean submit(CatalogChange change, Intent intent, Permit permit, LastStep last) {
     Command.ChangeIndexes command = change.command();
-    Proposals.check(command, change.before().infos());
+    new Proposals(featureLevel()).check(command, change.before().infos());
     Command.ChangeIndexes ready = last.before(command);
     return ready != null && refuseInvalid(coordination.submit(ready, intent, permit)).isEmpty();
   }
@@ -506,7 +506,7 @@ public final class Indexes {
   /** Returns false if another change came first. */
   private boolean propose(OpenIndex index, String definition, Intent intent, Permit permit) {
     var command = new Command.UpdateIndex(index.id(), index.info().mappingVersion(), definition);
-    Proposals.check(command, index.info());
+    new Proposals(featureLevel()).check(command, index.info());
     return refuseInvalid(coordination.submit(command, intent, permit)).isEmpty();
   }
 

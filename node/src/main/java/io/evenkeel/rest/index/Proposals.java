@@ -18,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last check of each definition that a router proposes. The coordinators commit any text, so it
  * is read here as every node will read it. Each method throws a 400.
+ *
+ * @param featureLevel the cluster's
  */
-final class Proposals {
-  private Proposals() {}
+record Proposals(int featureLevel) {
+  /** A node of an earlier level cannot read {@code doc_values} in {@code search_as_you_type}. */
+  private static final int TYPED_DOC_VALUES_LEVEL = 18;
 
-  static void check(Command.ChangeIndexes change, List<IndexInfo> before) {
+  void check(Command.ChangeIndexes change, List<IndexInfo> before) {
     List<String> created =
         change.created() == null ? List.of() : List.of(change.created().definition());
     checkLengths(Stream.concat(created.stream(), change.redefined().values().stream()));
@@ -35,7 +38,7 @@ final class Proposals {
     }
   }
 
-  static void check(Command.UpdateIndex update, IndexInfo before) {
+  void check(Command.UpdateIndex update, IndexInfo before) {
     checkLengths(Stream.of(update.definition()));
     checkText(update.definition(), before.definition());
   }
@@ -45,12 +48,17 @@ final class Proposals {
     refuse(DefinitionLimits.problem(definitions, FeatureLevel.NEWEST));
   }
 
-  private static void checkText(String definition, @Nullable String replaced) {
+  private void checkText(String definition, @Nullable String replaced) {
     if (Surrogates.hasHalf(definition)) {
       refuse("the index's definition would have half of a surrogate pair");
     }
     Schema schema = Schema.parse(definition);
     refuse(schema.problem());
+    if (featureLevel < TYPED_DOC_VALUES_LEVEL
+        && StrictJson.stored(definition).findParents("doc_values").stream()
+            .anyMatch(field -> field.path("type").asText().equals("search_as_you_type"))) {
+      refuse("[search_as_you_type] can have [doc_values] only once every node is upgraded");
+    }
     // What some cluster has held must come back, though its aliases may have longer names now.
     if (schema.restore() == null
         && (replaced == null || Schema.parse(replaced).restore() == null)) {
