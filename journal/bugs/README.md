@@ -325,6 +325,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [After a new field, the second page by `from` repeats the first](new-field-repeats-a-filled-page.md) | Fixed |
 | [After one zone's loss, a router that starts ranks otherwise than one that ran on](new-router-scores-by-survivors.md) | Fixed |
 | [A new spelling made a point in time's second page repeat the first](new-spelling-repeats-a-filled-page.md) | Fixed |
+| [After new synonyms, a point in time that was sorted by a field repeated or skipped listings](new-synonyms-shift-a-point-in-time.md) | Fixed |
 | [A workbook's time past midnight is loaded as a date in 1900](night-shift-ends-in-1900.md) | Fixed |
 | [Nulls in the bulk that mapped a field lost its template's `null_value`](null-beside-a-new-field-loses-its-null-value.md) | Fixed |
 | [Three odd values were misread](odd-values-in-new-spellings.md) | Fixed |
@@ -374,6 +375,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A reload doubled a listing once its namesakes were deleted](reload-doubles-after-deletes.md) | Fixed |
 | [Under a scope with `now`, a listing whose dates are renewed leaves a scroll](renewed-listing-leaves-a-scroll-under-now.md) | Fixed |
 | [A lone member resigned to an older disk, and undid writes that gets had shown](resigning-drops-shown-writes.md) | Fixed |
+| [A listing whose spelling was edited dropped out of a fuzzy scroll, though it still matched](respelled-listing-leaves-a-fuzzy-paging.md) | Fixed |
 | [A restore put an alias on an index and on its replacement, or failed on its filter](restore-gives-wrong-aliases.md) | Fixed |
 | [A restore made a read-only alias writable](restore-makes-read-only-alias-writable.md) | Fixed |
 | [A lost server that returned in an outage offered superseded listings as missing](return-in-an-outage-sets-aside-everything.md) | Fixed |

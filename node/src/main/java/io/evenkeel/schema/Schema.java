@@ -153,6 +153,15 @@ public final class Schema {
         _ -> true);
   }
 
+  /** This schema without the fields whose words an analyzer finds, for reading searches. */
+  public Schema withoutText() {
+    return new Schema(
+        this,
+        path ->
+            byPath.get(path) instanceof Mapped.Leaf leaf && leaf.type() instanceof FieldType.Text,
+        _ -> true);
+  }
+
   /** The mapping version that added its newest field. */
   public int newestField() {
     return byPath.values().stream().mapToInt(Mapped::since).max().orElse(0);

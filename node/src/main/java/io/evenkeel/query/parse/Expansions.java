@@ -2,6 +2,7 @@ package io.evenkeel.query.parse;
 
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.AggPartial.Expanded.Choice;
@@ -10,6 +11,7 @@ import io.evenkeel.runtime.Lists;
 import io.evenkeel.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +33,24 @@ public final class Expansions {
    */
   private final boolean fixed;
 
+  private final boolean paged;
+
   Expansions(Schema schema, Circumstances circumstances) {
     this.schema = schema;
     known = circumstances.expansions();
     fixed =
         circumstances.purpose() != Circumstances.Purpose.SEARCH || circumstances.onSomeServers();
+    paged = circumstances.purpose() == Circumstances.Purpose.SCROLL;
+  }
+
+  /**
+   * A word that had fewer terms than its limit would stand for a further one too. So its pages keep
+   * a listing that is edited to such a term, which adds to no score.
+   */
+  Node withLaterTerms(Node ofKnownTerms, int found, int most, Supplier<Node> ofAllTerms) {
+    return paged && found < most
+        ? Nodes.anyOf(List.of(ofKnownTerms, Nodes.unscored(ofAllTerms.get())))
+        : ofKnownTerms;
   }
 
   /** Null if the word stands for every term that fits, as it does until its terms are known. */

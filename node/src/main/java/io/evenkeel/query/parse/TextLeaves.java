@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.TokenStream;
@@ -137,7 +138,10 @@ class TextLeaves {
     if (limited.containsValue(null)) {
       return anyPhrase(spellings, true);
     }
-    return anyPhrase(spellings.completedBy(last -> requireNonNull(limited.get(last))), false);
+    return withLaterTerms(
+        anyPhrase(spellings.completedBy(last -> requireNonNull(limited.get(last))), false),
+        limited.values().stream().mapToInt(terms -> requireNonNull(terms).size()).max().orElse(0),
+        () -> anyPhrase(spellings, true));
   }
 
   private Node anyPhrase(Spellings spellings, boolean prefix) {
@@ -172,9 +176,13 @@ class TextLeaves {
       List<String> prefixes = texts.stream().map(asPrefix).toList();
       prefixes.forEach(ValueQueries::limitedPattern);
       List<String> limited = limitedCompletions(prefixes);
+      Supplier<Node> all = () -> context.weights().completions(field, prefixes, boost);
       return limited == null
-          ? context.weights().completions(field, prefixes, boost)
-          : Nodes.anyOf(limited.stream().map(text -> position(List.of(text))).toList());
+          ? all.get()
+          : withLaterTerms(
+              Nodes.anyOf(limited.stream().map(text -> position(List.of(text))).toList()),
+              limited.size(),
+              all);
     }
     // As in OpenSearch, a last word that has synonyms counts as finished.
     return kind == Match.Kind.WORDS_PREFIX && texts.size() == 1
@@ -202,17 +210,26 @@ class TextLeaves {
     List<String> limited =
         limitedCompletions(
             words.stream().filter(word -> word.position() == last).map(Word::text).toList());
+    Supplier<Node> all = () -> context.weights().phrasePrefix(field, words, slop, boost);
     if (limited == null) {
-      return context.weights().phrasePrefix(field, words, slop, boost);
-    } else if (limited.isEmpty()) {
-      return Node.NONE;
+      return all.get();
     }
     List<Word> finished =
         Stream.concat(
                 words.stream().filter(word -> word.position() < last),
                 limited.stream().map(text -> new Word(text, last)))
             .toList();
-    return context.weights().phrase(field, finished, slop, boost);
+    return withLaterTerms(
+        limited.isEmpty() ? Node.NONE : context.weights().phrase(field, finished, slop, boost),
+        limited.size(),
+        all);
+  }
+
+  private Node withLaterTerms(Node ofKnownTerms, int found, Supplier<Node> ofAllTerms) {
+    return context
+        .weights()
+        .expansions()
+        .withLaterTerms(ofKnownTerms, found, fuzziness.mostTerms(), ofAllTerms);
   }
 
   private @Nullable List<String> limitedCompletions(List<String> prefixes) {

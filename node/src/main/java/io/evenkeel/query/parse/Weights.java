@@ -222,15 +222,21 @@ final class Weights {
     List<Choice> nearest = expansions.of(field, word, fuzziness.mostTerms());
     if (nearest != null) {
       long docFreq = commonest(field, Lists.map(nearest, Choice::text));
-      return Nodes.anyOf(
+      List<Node> terms =
           Lists.map(
               nearest,
-              term -> term(field, term.text(), docFreq, boost * Math.max(0, term.nearness()))));
+              term -> term(field, term.text(), docFreq, boost * Math.max(0, term.nearness())));
+      return expansions.withLaterTerms(
+          Nodes.anyOf(terms), terms.size(), fuzziness.mostTerms(), () -> word);
     }
     List<String> near = new ArrayList<>(List.of(text));
     near.addAll(published(field, NearTerms.of(word)).keySet());
     float weight = boost * idf(field, commonest(field, near));
     return new Node.Fuzzy(field, text, edits, prefix, swaps, weight, averageLength(field));
+  }
+
+  Expansions expansions() {
+    return expansions;
   }
 
   /** The terms that unfinished words stand for, or null if all their completions match. */

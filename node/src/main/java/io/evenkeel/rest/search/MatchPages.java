@@ -132,16 +132,26 @@ record MatchPages(
 
   /** The aliases if the search asks for them, and otherwise none. */
   List<String> aliasesAskedFor() {
-    var asked = new TreeSet<String>();
+    return asksForAliases() ? sortedAliases(aliases) : List.of();
+  }
+
+  static List<String> sortedAliases(Iterable<String> aliases) {
+    var sorted = new TreeSet<String>();
+    aliases.forEach(sorted::add);
+    return List.copyOf(sorted);
+  }
+
+  boolean asksForAliases() {
+    var asked = new AtomicBoolean();
     Iterable<String> noted =
         () -> {
-          aliases.forEach(asked::add);
+          asked.set(true);
           return aliases.iterator();
         };
     var _ =
         new MatchPages(searcher, purpose, index, nowMillis, body, parameters, noted, expansions)
             .check();
-    return List.copyOf(asked);
+    return asked.get();
   }
 
   /** Parses the search without running it, and throws its 400 if it has one. */
@@ -196,8 +206,24 @@ record MatchPages(
 
   /** Whether no new field can change which listings match. */
   boolean isClosed() {
-    var open = new AtomicBoolean(index.fence() != null && index.fence().hasFilter());
-    Schema watched = index.schema().watched(() -> open.set(true));
+    return !(index.fence() != null && index.fence().hasFilter()) && needsOnly(index.schema());
+  }
+
+  /** Whether an analyzer may have a say in its hits. */
+  boolean mayAnalyse() {
+    MatchPages hits = hitsAlone();
+    try {
+      return hits.body.findValue("analyzer") != null
+          || parameters.containsKey("analyzer")
+          || !hits.needsOnly(index.schema().withoutText());
+    } catch (ApiException _) {
+      return true; // It cannot be read without those fields.
+    }
+  }
+
+  private boolean needsOnly(Schema fields) {
+    var open = new AtomicBoolean();
+    Schema watched = fields.watched(() -> open.set(true));
     var seen = new OpenIndex(index.info(), watched, index.filter(), index.fence());
     var _ = parse(searcher.parser(seen, new NoStatistics(), nowMillis), body);
     return !open.get();

@@ -25,8 +25,10 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.search.CursorWeights;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
+import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,6 +49,7 @@ public record PointsInTime(Searcher searcher) {
   private static final String KEEP_ALIVE = "keep_alive";
   private static final String STATISTICS = "statistics";
   private static final String TOKEN = "token";
+  private static final String ALIASES = "aliases";
 
   /** Its searches have no order, so the longest time that any of them asks for holds. */
   private static final long TURN = 1;
@@ -85,6 +88,7 @@ public record PointsInTime(Searcher searcher) {
     OpenIndex index = selected.getFirst();
     int statistics = searcher.service().weights().newest(index.info()).join().version();
     ObjectNode place = Json.object().put("keep", keepMillis).put(STATISTICS, statistics);
+    place.put(ALIASES, hashOf(index.schema().aliasNames()));
     PinnedCursor.noteHistory(searcher.coordination().map(), place);
     scrolls().ids().notes().token().join().ifPresent(token -> place.put(TOKEN, token));
     PinnedView view =
@@ -184,6 +188,7 @@ public record PointsInTime(Searcher searcher) {
       throw PagesByFrom.refusal("this user's filter has a [now], which has moved on");
     }
     requireSameMeaning(matches, scrolls().requireSameOrder(id, search), id);
+    requireSameAliases(matches, place);
     var answer = new SearchResponse(index.name(), page);
     SearchResponse.Style style = SearchResponse.Style.of(request.params());
     request.memory().add(answer.sourceBytes());
@@ -211,8 +216,26 @@ public record PointsInTime(Searcher searcher) {
             index.info(), index.schema().asOf(id.mappingVersion()), index.filter(), index.fence());
   }
 
-  /** Throws a 404 if a field that was mapped since the start changes the matches or their order. */
+  private static long hashOf(Iterable<String> aliases) {
+    return Hashes.of(String.join(",", MatchPages.sortedAliases(aliases)));
+  }
+
+  private static void requireSameAliases(MatchPages matches, ObjectNode place) {
+    long now = hashOf(matches.aliases());
+    if (place.path(ALIASES).asLong(now) != now && matches.asksForAliases()) {
+      throw CursorWeights.lost(
+          "this search asks for [_index], and the index's aliases have changed since the point in time began");
+    }
+  }
+
+  /**
+   * Throws a 404 if a field that was mapped since the start changes the matches or their order, or
+   * if other analyzers may. Those of the start are no longer known.
+   */
   private static void requireSameMeaning(MatchPages matches, OpenIndex now, ScrollId id) {
+    if (CursorWeights.reading(now.schema()) != id.reading() && matches.mayAnalyse()) {
+      throw Scrolls.meaningChanged(id);
+    }
     try {
       if (now.info().mappingVersion() == id.mappingVersion()
           || matches.meaningIn(now) == matches.meaningIn(atStart(now, id))) {

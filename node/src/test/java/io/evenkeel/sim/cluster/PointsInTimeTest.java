@@ -382,6 +382,65 @@ class PointsInTimeTest {
   }
 
   @Test
+  void newAnalyzersEndTheSearchesOfTextWhateverTheirOrder() {
+    play(
+        () -> {
+          String pit = open();
+          String words = "'query': {'match': {'title': 'Nurse'}}, 'sort': ['n', '_id']";
+          String numbers = "'query': {'range': {'n': {'gte': 0}}}, 'sort': ['n', '_id']";
+          page(pit, words);
+          ok(
+              "PUT /jobs/_mapping {'properties': {'title': {'type': 'text', 'analyzer': 'standard', 'search_analyzer': 'whitespace'}}}");
+          run.pass(1);
+
+          assertThat(search(pit, words).status()).isEqualTo(404);
+          assertThat(ids(page(pit, numbers))).hasSize(10);
+        });
+  }
+
+  @Test
+  void aChangeOfAliasesEndsTheSearchesThatAskForThem() {
+    play(
+        () -> {
+          ok("PUT /jobs/_alias/board");
+          String pit = open();
+          String named = "'query': {'term': {'_index': 'board'}}, 'sort': ['_id']";
+          assertThat(ids(page(pit, named))).hasSize(10);
+          ok("DELETE /jobs/_alias/board");
+          run.pass(1);
+
+          assertThat(search(pit, named).status()).isEqualTo(404);
+          assertThat(ids(page(pit, "'sort': ['_id']"))).hasSize(10);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        FUZZY,
+        "{'match_phrase_prefix': {'title': {'query': 'nurs', 'max_expansions': 10}}}",
+        "{'match_bool_prefix': {'title': {'query': 'nurs', 'max_expansions': 10}}}"
+      })
+  void aListingStaysIfItIsRespelledWithinAWordsLimit(String query) {
+    play(
+        () -> {
+          ok("PUT /jobs/_doc/58?refresh {'title': 'nursa'}");
+          String pit = open();
+          ok("PUT /jobs/_doc/58?refresh {'title': 'nurse'}");
+          String search = "'query': %s, 'sort': ['_id'], 'size': ".formatted(query);
+          page(pit, search + 1);
+          JsonNode scroll = ok("POST /jobs/_search?scroll=1m {" + search + LISTINGS / 2 + "}");
+          ok("PUT /jobs/_doc/59?refresh {'title': 'nurses'}");
+
+          assertThat(ids(page(pit, search + 99))).hasSize(LISTINGS);
+          assertThat(
+                  ids(ok("POST /_search/scroll {'scroll_id': " + scroll.get("_scroll_id") + "}")))
+              .hasSize(LISTINGS / 2)
+              .contains("59");
+        });
+  }
+
+  @Test
   void itEndsOnlyWhenItIsDeletedOrLeftUnused() {
     play(
         () -> {
