@@ -191,7 +191,13 @@ record TargetIndex(ClusterClient client, String name) {
   }
 
   private Stream<JsonNode> sample(Map<String, ?> query, List<String> fields) {
-    Map<String, ?> search = Map.of("size", IDS_PER_SAMPLE, "_source", fields, "query", query);
+    Definitions.Found index = find();
+    JsonNode window =
+        index == null
+            ? ClientJson.object()
+            : index.definition().at("/settings/index/max_result_window");
+    int size = Math.min(IDS_PER_SAMPLE, window.asInt(IDS_PER_SAMPLE));
+    Map<String, ?> search = Map.of("size", size, "_source", fields, "query", query);
     Request request = Request.post(path() + "/_search?allow_partial_search_results=false", search);
     return JsonRows.parse(new Retry().send(client, request).orThrow().body())
         .at("/hits/hits")

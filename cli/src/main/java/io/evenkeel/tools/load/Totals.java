@@ -90,7 +90,7 @@ final class Totals {
         BigDecimal number = numbers.get(column);
         if (number != null && sum.count > 0) {
           if (sum.isTotal(number)) {
-            found |= sum.nonzero > 1 && sum.signs(number) + (last && gap ? 2 : 1) >= SIGNS_NEEDED;
+            found |= sum.nonzero > 1 && sum.signs(number) + (gap ? 2 : 1) >= SIGNS_NEEDED;
           } else if (sum.isMean(number)) {
             found |= sum.varies && last && gap && sum.signs(number) > 1;
           } else {

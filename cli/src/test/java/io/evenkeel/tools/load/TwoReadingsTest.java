@@ -51,6 +51,7 @@ class TwoReadingsTest {
       strings = {
         "title,city,pay/Cook,York,12/Vet,Hull,30/Nurse,Bath,25/*Ergebnis,,67",
         "title,city,pay/Cook,York,12/Vet,Hull,30/*,,42",
+        "title,city,pay/A,York,12/B,York,30/*York,,42/C,Ely,5/D,Ely,8/*Ely,,13/*Both,,55",
         "title,pay/Cook,12/Vet,30/Nurse,25/*合計,67",
         "id,title,pay/1,Cook,12/2,Vet,30/*Razem,alle,42",
         "title;city;pay/Koch;Ulm;1.200,50 €/Arzt;Hof;3.000 €/*Ergebnis;-;4.200,50 €",

@@ -111,6 +111,15 @@ class FeedRecordIT {
   }
 
   @Test
+  void anIndexWithASmallWindowCanBeSampled() throws Exception {
+    send("PUT", "/jobs", "{'settings': {'max_result_window': 10}}");
+
+    load("ref,title\nA,Cook\n", "--id-field=ref");
+
+    assertThat(ids()).containsExactly("A");
+  }
+
+  @Test
   void aListingWithTheSameBoilerplateIsNoUnchangedRow() throws Exception {
     String second = "id,position,country,type\n1,Nurse,UK,Permanent\n";
     load("id,title,country,type\n1,Cook,UK,Permanent\n");
