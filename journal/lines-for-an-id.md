@@ -20,7 +20,7 @@
 - **That a router sends an id's writes in the order of arrival.** Counters read side by side, so a later one can be at the leader, waiting for a `PUT` that waits for an earlier one behind it. Letting it go refused 6 of 274 writes, all `PUT`s. It now gets a conflict, and starts again in its turn. So must equal updates, or a third of a feed's writes beside them were refused.
 - **That a write with an external version needs no place, since it is never late.** It makes others late. A tester had 60 to 78% of the updates beside such a feed refused.
 - **That a logged write needs no message to end its reservation.** In the simulator a reservation can come after its write, and the line then stood for a second.
-- **That a bulk can reserve all its ids.** It holds some while it waits for others, and two leaders can put two close requests in opposite orders. Eight clients' bulks of ten updates then took 2.0 s at the median against 0.3, and 35% of their items were refused against 29%. That was before the last two points were mended, and was not tried again.
+- **That bulks can wait for each other.** Each holds some while it waits for others, and two leaders can put two close requests in opposite orders. Eight clients' bulks of ten updates then took 2.0 s at the median against 0.3, and 35% of their items were refused against 29%. With no places at all, a feed starved them. So they have places, and only other bulks' updates pass those.
 - **That a bulk's plain write is passed while it is being checked.** Giving it a place before that changed nothing: 21 of 68 were refused, against 25 of 73.
 - **That lines stay short.** [One did not](bugs/busy-listing-stalls-a-feed.md), and held up every bulk that named its id.
 - **That a leader ticks often enough to end a turn.** A group with nothing under way is ticked once a second, so a turn of 1 s took 2. A waiting part now makes it busy.
@@ -50,18 +50,3 @@ In a traced run, the refusals that remain outside bulks came with bounds 14 to 4
 
 **The cost.** A feed no longer passes the updates of its id, so such mixes get a half to three quarters as many writes through. Scripts that differ and do not commute take a commit each.
 Updates of the clients' own ids took 42 ms at the median, against 41.
-
-## Timed in turns
-
-`e5dcd530`, from before the lines, and `3af4262e` took turns on a quiet machine of 32 cores, each with a new cluster of three servers and 30,000 listings. Eight clients each waited for their replies, for 5 s.
-
-| | Before | After |
-|---|---|---|
-| Single updates of distinct ids, a second | 744; 821; 837 | 757; 780; 776 |
-| Bulks of 100 such updates, a second | 76; 82; 83 | 83; 79; 86 |
-| Updates of one field of one id, a second | 222; 213; 210 | 188; 186; 221 |
-| Write p99 of `bench`'s busy id, ms | 104; 136; 122 | 105; 123; 96 |
-| 30 pages of 100 by score in a point in time, ms | 225; 165; 193 | 178; 244; 205 |
-
-So the medians of single updates are 5% lower, and of racing ones 12%. All the ranges overlap. No racing update was refused on either build: the refusals need busy cores.
-On both, 1.6% of the single updates failed, and an item of every bulk. `bench` had just deleted some of those ids, but we did not read the errors. The last row times other changes of the same span, to [the notes of pages](bugs/new-spelling-repeats-a-filled-page.md).

@@ -31,16 +31,15 @@ public interface DocumentClient {
   }
 
   /**
-   * Puts a request in line for an id that it is about to read and then write, or changes its family
-   * there. It completes when the request's turn has come in this router, or it has waited too long.
-   * Later writes of the id wait until it calls {@link #release}. A request must meanwhile wait for
-   * no other id, or two could wait for each other.
+   * Puts a request in line for the ids that it is about to read and then write, or changes its
+   * families there. It completes when the request's turn has come in this router, or it has waited
+   * too long. Later writes of those ids wait until it calls {@link #release}.
    */
-  default CompletableFuture<?> reserve(Reservation reservation) {
+  default CompletableFuture<?> reserve(List<Reservation> reservations) {
     return CompletableFuture.completedFuture(true);
   }
 
-  default void release(Reservation reservation) {}
+  default void release(List<Reservation> reservations) {}
 
   /**
    * Whether a new request with so many writes should be refused whole, before any work is spent on

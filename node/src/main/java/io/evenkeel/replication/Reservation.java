@@ -24,6 +24,12 @@ public record Reservation(long indexId, String id, Arrived request, long family)
   /** One that is passed fails its condition, as it might have anyway. */
   private static final long CONDITIONAL = 3;
 
+  /**
+   * The updates of bulks. Each holds some ids while it waits for others, so two that waited for
+   * each other could do so for good.
+   */
+  public static final long IN_BULK = 4;
+
   /** Whether a later write can make it late. One with an external version can make others late. */
   public static boolean isNeededBy(WriteOp op) {
     return op.arrival() != null

@@ -86,8 +86,13 @@ final class Lines {
     this.leaders = leaders;
   }
 
-  /** Completes when the request may read the listing. It stays in line until it leaves. */
-  CompletableFuture<?> enter(Reservation reservation) {
+  /** Completes when the request may read those listings. It stays in line until it leaves. */
+  CompletableFuture<?> enter(List<Reservation> reservations) {
+    return CompletableFuture.allOf(
+        reservations.stream().map(this::enterToRead).toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<?> enterToRead(Reservation reservation) {
     CompletableFuture<?> called = enter(reservation, true);
     // A write that went at once stands in no line, and may be about to change the listing.
     return inTime(

@@ -102,14 +102,14 @@ public final class RemoteDocuments implements DocumentClient {
   }
 
   @Override
-  public CompletableFuture<?> reserve(Reservation reservation) {
-    return CompletableFuture.supplyAsync(() -> lines.enter(reservation), loop)
+  public CompletableFuture<?> reserve(List<Reservation> reservations) {
+    return CompletableFuture.supplyAsync(() -> lines.enter(reservations), loop)
         .thenCompose(turn -> turn);
   }
 
   @Override
-  public void release(Reservation reservation) {
-    loop.execute(() -> lines.leave(reservation));
+  public void release(List<Reservation> reservations) {
+    loop.execute(() -> reservations.forEach(lines::leave));
   }
 
   @Override

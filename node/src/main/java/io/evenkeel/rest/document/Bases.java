@@ -16,7 +16,7 @@ import java.util.concurrent.CompletionException;
  */
 final class Bases {
   private static final int MOST_BYTES = 4 << 20;
-  private static final int MOST_UPDATES = 512;
+  static final int MOST_UPDATES = 512;
 
   /** Well within the limit on a response, which must not fail once writes are applied. */
   private static final int MOST_SHOWN_BYTES = 64 << 20;

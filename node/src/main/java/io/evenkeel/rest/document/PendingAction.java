@@ -229,10 +229,6 @@ final class PendingAction {
     return readsFirst() && !(action.condition() instanceof Condition.External);
   }
 
-  boolean keepsLosing() {
-    return lostRaces + newBases > 1;
-  }
-
   /** See {@link Reservation#family}. Equal updates commute, and a leader runs scripts again. */
   long family() {
     if (!isUpdate() || !mayRerun() || lostRaces > 1) {

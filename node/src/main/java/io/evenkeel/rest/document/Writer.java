@@ -22,8 +22,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +42,6 @@ final class Writer {
   private static final int EXTRA_BYTES_PER_THREAD = 2 << 20;
 
   private static final int MOST_FRUITLESS_PASSES = 40;
-
-  /** Each takes a commit or two. */
-  private static final int MOST_LINED_UP = 8;
 
   private final Indexes indexes;
   private final DocumentClient documents;
@@ -71,8 +70,8 @@ final class Writer {
   /** By id, the date that its write carries. */
   private Function<String, WriteOp.Arrival> dates;
 
-  /** That of the job that it is attempting, if that goes alone. */
-  private @Nullable Reservation reserved;
+  /** The places in line of the jobs that it is attempting. */
+  private final Map<PendingAction, Reservation> reserved = new LinkedHashMap<>();
 
   /** Takes the one index to write to, or null to find or create each action's by name. */
   Writer(
@@ -228,29 +227,19 @@ final class Writer {
       for (List<PendingAction> round : rounds(jobs)) {
         for (List<PendingAction> open = stillOpen(round); !open.isEmpty(); open = stillOpen(open)) {
           OpenIndex index = stillMeant(open);
-          if (index == null || !attempt(index, nextAmong(open))) {
+          // Those that went together and have lost their races go on one by one.
+          if (index == null || !attempt(index, rounds(open).getFirst())) {
             return false;
-          } else if (!open.getFirst().isOpen()) {
-            endTurn();
           }
+          endTurns(job -> !job.isOpen());
         }
       }
     } catch (RuntimeException e) {
       fail(jobs, e);
     } finally {
-      endTurn();
+      endTurns(_ -> true);
     }
     return true;
-  }
-
-  /**
-   * Those of one id that went together and have lost their races go on one by one. So do a few that
-   * keep losing, since only a job that goes alone can stand in line.
-   */
-  private static List<PendingAction> nextAmong(List<PendingAction> open) {
-    return open.size() <= MOST_LINED_UP && open.getFirst().keepsLosing()
-        ? open.subList(0, 1)
-        : rounds(open).getFirst();
   }
 
   /** Takes a step that changes or confirms the map, unless an earlier one found no answer. */
@@ -363,17 +352,28 @@ final class Writer {
   }
 
   private void awaitTurn(OpenIndex index, List<PendingAction> jobs) {
-    PendingAction job = jobs.getFirst();
-    if (arrival.yields() && jobs.size() == 1 && job.needsATurn()) {
-      reserved = new Reservation(index.id(), job.action().id(), arrival.request(), job.family());
-      documents.reserve(reserved).join();
+    if (!arrival.yields()) {
+      return;
+    }
+    for (PendingAction job :
+        jobs.stream().filter(PendingAction::needsATurn).limit(Bases.MOST_UPDATES).toList()) {
+      long family = jobs.size() == 1 ? job.family() : Reservation.IN_BULK;
+      // A bulk's counters pass each other at their leaders, and have no need of a turn.
+      if (jobs.size() == 1 || job.family() != Reservation.ADDING) {
+        reserved.put(
+            job, new Reservation(index.id(), job.action().id(), arrival.request(), family));
+      }
+    }
+    if (!reserved.isEmpty()) {
+      documents.reserve(List.copyOf(reserved.values())).join();
     }
   }
 
-  private void endTurn() {
-    if (reserved != null) {
-      documents.release(reserved);
-      reserved = null;
+  private void endTurns(Predicate<PendingAction> over) {
+    List<Reservation> ended = reserved.keySet().stream().filter(over).map(reserved::get).toList();
+    if (!ended.isEmpty()) {
+      reserved.keySet().removeIf(over);
+      documents.release(ended);
     }
   }
 
@@ -510,6 +510,7 @@ final class Writer {
         job.check(index, indexes.featureLevel());
         JsonNode fields = job.newFields();
         if (fields != null) {
+          endTurns(_ -> true); // Writes that need no coordinator must not wait for one.
           coordinate(() -> indexes.proposeMappings(index, fields, permit));
         }
       }

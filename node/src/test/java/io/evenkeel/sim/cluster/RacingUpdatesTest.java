@@ -144,10 +144,9 @@ class RacingUpdatesTest {
         });
   }
 
-  @Test
-  @KnownBug(value = "update-starves-beside-a-feed", failsAt = "the updates' statuses")
-  void aBulksUpdatesAreNotStarvedByAFeed() {
-    int ids = 20;
+  @ParameterizedTest
+  @CsvSource({"0, 20", "1, 20", "0, 60"})
+  void aBulksUpdatesAreNotStarvedByAFeed(int feedsRouter, int ids) {
     String feed = bulkOf("{'index': {'_id': '%d'}}\n{'owner': 'acme', 'n': 1}\n", ids);
     String noops = bulkOf("{'update': {'_id': '%d'}}\n{'doc': {'owner': 'acme'}}\n", ids);
     play(
@@ -156,14 +155,13 @@ class RacingUpdatesTest {
           var feeds = new ArrayList<Sent>();
           Supplier<Answer> updates = null;
           for (int n = 0; n < 200; n++) {
-            feeds.add(new Sent(run.world.nowNanos(), run.send(0, Caller.LOCAL, feed)));
+            feeds.add(new Sent(run.world.nowNanos(), run.send(feedsRouter, Caller.LOCAL, feed)));
             run.world.runFor(Duration.ofMillis(3));
             updates = n == 10 ? run.send(0, Caller.LOCAL, noops) : updates;
             run.world.runFor(Duration.ofMillis(3));
           }
 
           assertThat(requireNonNull(updates).get().json().findValuesAsText("status"))
-              .as("the updates' statuses")
               .containsOnly("200");
           assertAcknowledged(feeds);
         });
@@ -200,7 +198,6 @@ class RacingUpdatesTest {
   }
 
   @Test
-  @KnownBug(value = "busy-listing-stalls-a-feed", failsAt = "simulated time")
   void anUpdateThatWaitsForTheCoordinatorsHoldsUpNoLine() {
     play(
         () -> {
