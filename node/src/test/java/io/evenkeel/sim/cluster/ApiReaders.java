@@ -117,6 +117,8 @@ final class ApiReaders {
   }
 
   void readEverything(ApiIndex index) {
+    long justBefore = cluster.world.nowNanos() - 1;
+    index.byId.values().forEach(id -> id.restNanos = justBefore);
     long goal = tally.of(Tally.READ) + tally.of(Tally.SEARCHED) + index.contested.size() + 1;
     index.contested.forEach(id -> get(index, id));
     searchAll(index);

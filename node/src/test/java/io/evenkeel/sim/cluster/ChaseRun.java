@@ -50,18 +50,14 @@ final class ChaseRun extends LaggingRun {
     index.contested.forEach(chasers::watch);
 
     startLoad();
-    sufferLags(this::checkHistories);
+    sufferLags(index::check);
     client.awaitGreen();
     chasers.stop();
     world.runFor(Duration.ofNanos(Searches.VISIBILITY_NANOS));
     client.awaitReplies();
-    checkHistories();
+    index.check();
     readers.readEverything(index);
-    checkHistories();
-  }
-
-  private void checkHistories() {
-    index.byId.values().forEach(id -> id.check(RaceHistory.Start.ACKNOWLEDGEMENT));
+    index.check();
   }
 
   private void startLoad() {

@@ -24,19 +24,6 @@ final class RaceHistory {
     }
   }
 
-  /** From when a new listing has 2 s to reach every search. */
-  enum Start {
-    /**
-     * That is the promise. An index that lags holds the acknowledgement back, and goes on
-     * answering.
-     */
-    ACKNOWLEDGEMENT,
-    /**
-     * From any reply that shows it. That holds where edits soon stop such an index from answering.
-     */
-    FIRST_SIGHT
-  }
-
   /** An update found that version unchanged. */
   private record Noop(Look look, long version) {}
 
@@ -56,6 +43,9 @@ final class RaceHistory {
 
   /** How many writes had been sent when a delete last seemed to show. */
   private int writesAtAbsence = 1;
+
+  /** From when the cluster is healthy and idle, so that searches show even unanswered writes. */
+  long restNanos = NEVER;
 
   RaceHistory(String id) {
     this.id = id;
@@ -139,14 +129,10 @@ final class RaceHistory {
 
   /** Checks all that has happened so far. */
   void check() {
-    check(Start.FIRST_SIGHT);
-  }
-
-  void check(Start start) {
     noops.forEach(this::checkNoop);
     superseded.forEach(this::checkSuperseded);
-    checkAbsences(false, start);
-    checkAbsences(true, start);
+    checkAbsences(false);
+    checkAbsences(true);
     List<Attempt> applied = writes.stream().filter(Attempt::isApplied).toList();
     for (Attempt write : applied) {
       require(write.refusal == 0, "a refused write was applied", write);
@@ -252,21 +238,30 @@ final class RaceHistory {
   }
 
   /** Some delete must explain each absence. If only one can, the absence has shown that delete. */
-  private void checkAbsences(boolean ofSearches, Start start) {
+  private void checkAbsences(boolean ofSearches) {
     record Gap(Attempt delete, long endNanos) {}
+    List<Look> looks = absences.stream().filter(look -> look.searches == ofSearches).toList();
+    if (looks.isEmpty()) {
+      return;
+    }
+    List<Attempt> unrefused = writes.stream().filter(write -> write.refusal == 0).toList();
+    List<Attempt> deletes = unrefused.stream().filter(Attempt::deletes).toList();
     List<Attempt> listings =
         writes.stream().filter(write -> write.isApplied() && !write.deletes()).toList();
-    var gaps = new ArrayList<Gap>();
-    for (Attempt delete : writes) {
-      if (delete.deletes() && delete.refusal == 0) {
-        var ends =
-            listings.stream()
-                .filter(delete::precedes)
-                .mapToLong(next -> dueNanos(next, ofSearches, start));
-        gaps.add(new Gap(delete, ends.min().orElse(NEVER)));
-      }
+    var dueNanos = new long[writes.size()];
+    Arrays.fill(dueNanos, NEVER);
+    for (Attempt listing : listings) {
+      dueNanos[listing.number] =
+          !ofSearches || isSurelyAnEdit(listing, listings, deletes)
+              ? listing.knownNanos
+              : searchableNanos(listing);
     }
-    for (Look look : absences.stream().filter(look -> look.searches == ofSearches).toList()) {
+    var gaps = new ArrayList<Gap>();
+    for (Attempt delete : deletes) {
+      var ends = listings.stream().filter(delete::precedes).mapToLong(next -> dueNanos[next.number]);
+      gaps.add(new Gap(delete, ends.min().orElse(NEVER)));
+    }
+    for (Look look : looks) {
       List<Gap> causes =
           gaps.stream()
               .filter(gap -> gap.delete.sentNanos <= look.toNanos && look.fromNanos <= gap.endNanos)
@@ -274,28 +269,49 @@ final class RaceHistory {
       for (Attempt listing : listings.reversed()) {
         boolean mayBeGone = !causes.isEmpty() && listing.currentNanos <= look.toNanos;
         require(
-            mayBeGone || look.fromNanos <= dueNanos(listing, ofSearches, start),
+            mayBeGone || look.fromNanos <= dueNanos[listing.number],
             "a listing is missing",
             listing,
-            look);
+            look,
+            this);
       }
       if (causes.size() == 1) {
-        long lagNanos = ofSearches ? Searches.VISIBILITY_NANOS : 0;
-        boolean dated = !ofSearches || start == Start.FIRST_SIGHT;
-        causes
-            .getFirst()
-            .delete
-            .wasCurrent(dated ? look.fromNanos - lagNanos : 0, look.toNanos, look);
+        Attempt delete = causes.getFirst().delete;
+        // A search may lack a new listing that has replaced the delete, though not before it was
+        // sent.
+        long currentNanos =
+            unrefused.stream()
+                .filter(next -> ofSearches && !next.deletes() && !next.precedes(delete))
+                .filter(next -> look.fromNanos <= dueNanos[next.number])
+                .mapToLong(next -> next.sentNanos)
+                .reduce(look.fromNanos, Math::min);
+        delete.wasCurrent(currentNanos, look.toNanos, look);
       }
     }
   }
 
-  private static long dueNanos(Attempt listing, boolean inSearches, Start start) {
-    boolean mayLag = inSearches && !listing.result.equals("updated");
-    if (mayLag && start == Start.ACKNOWLEDGEMENT) {
-      return listing.result.isEmpty() ? NEVER : listing.endedNanos + Searches.VISIBILITY_NANOS;
+  /** Whether it replaced a listing. Promise 2 binds such a write as soon as any reply shows it. */
+  private static boolean isSurelyAnEdit(
+      Attempt write, List<Attempt> listings, List<Attempt> deletes) {
+    if (!write.result.isEmpty()) {
+      return write.result.equals("updated");
     }
-    return listing.knownNanos + (mayLag ? Searches.VISIBILITY_NANOS : 0);
+    List<Attempt> earlier = deletes.stream().filter(delete -> !write.precedes(delete)).toList();
+    return write.isPartial()
+        || write.condition != null
+        || listings.stream()
+            .filter(old -> old.precedes(write))
+            .anyMatch(old -> earlier.stream().allMatch(delete -> delete.precedes(old)));
+  }
+
+  /**
+   * When searches must show what may be a new listing. Promise 1 counts from the acknowledgement,
+   * which an index that lags holds back while it goes on answering.
+   */
+  private long searchableNanos(Attempt listing) {
+    return listing.result.isEmpty()
+        ? Math.max(listing.knownNanos, restNanos)
+        : listing.endedNanos + Searches.VISIBILITY_NANOS;
   }
 
   private void require(boolean holds, String what, Object... evidence) {

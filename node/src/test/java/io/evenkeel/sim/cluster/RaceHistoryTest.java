@@ -1,5 +1,6 @@
 package io.evenkeel.sim.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -25,17 +26,63 @@ class RaceHistoryTest {
   }
 
   @Test
-  void thoseSecondsCanBeCountedFromItsAcknowledgementOrFromItsFirstSight() {
+  void thoseSecondsCountFromItsAcknowledgement() {
     Attempt held = write(Kind.INDEX, 10, 5_000, "created");
     id.counted(held.number, search(20));
     id.absent(search(6_900));
-    id.check(RaceHistory.Start.ACKNOWLEDGEMENT);
-    assertThatThrownBy(id::check).hasMessageContaining("a listing is missing");
 
-    id.absent(search(7_100));
+    assertBrokenBy(() -> id.absent(search(7_100)), "a listing is missing");
+  }
 
-    assertThatThrownBy(() -> id.check(RaceHistory.Start.ACKNOWLEDGEMENT))
-        .hasMessageContaining("a listing is missing");
+  @Test
+  void oneThatIsShownAndNeverAnsweredMayBeMissingUntilTheClusterRests() {
+    id.send(Kind.INDEX, 1_500 * MILLI);
+    id.counted(id.send(Kind.INDEX, 9_013 * MILLI).number, search(9_224));
+    id.absent(search(11_305));
+    id.restNanos = 30_000 * MILLI;
+
+    assertBrokenBy(() -> id.absent(search(30_001)), "a listing is missing");
+  }
+
+  @Test
+  void anUnansweredEditOfSuchAListingMayNeverBeMissingOnceItIsShown() {
+    id.counted(id.send(Kind.INDEX, 10 * MILLI).number, search(20));
+    Attempt edit = id.send(Kind.INDEX, 30 * MILLI);
+    id.absent(search(40));
+    id.counted(edit.number, search(50));
+
+    assertBrokenBy(() -> id.absent(search(60)), "a listing is missing");
+  }
+
+  @Test
+  void norMayAnUnansweredUpdate() {
+    id.send(Kind.INDEX, 10 * MILLI);
+    id.counted(id.send(Kind.MERGE, 30 * MILLI).number, search(50));
+
+    assertBrokenBy(() -> id.absent(search(60)), "a listing is missing");
+  }
+
+  @Test
+  void anUnansweredWriteBesideADeleteMayBeANewListing() {
+    write(Kind.INDEX, 10, 20, "created");
+    id.send(Kind.DELETE, 3_000 * MILLI).endedNanos = 3_005 * MILLI;
+    Attempt again = id.send(Kind.INDEX, 3_010 * MILLI);
+    id.counted(again.number, search(3_020));
+    id.absent(search(9_000));
+
+    assertBrokenBy(
+        () -> id.absent(new Look("a get", false, 9_010 * MILLI, 9_011 * MILLI)),
+        "a listing is missing");
+  }
+
+  @Test
+  void anAbsenceFromASearchDatesTheDeleteThatAloneExplainsIt() {
+    write(Kind.INDEX, 10, 20, "created");
+    Attempt delete = id.send(Kind.DELETE, 3_000 * MILLI);
+    id.absent(search(4_000));
+    id.check();
+
+    assertThat(delete.currentNanos).isEqualTo(4_000 * MILLI);
   }
 
   @Test

@@ -62,7 +62,7 @@ final class RecoveryRun extends SeededRun {
       replaceMachines();
       cluster.awaitRest(RECOVERY_LIMIT);
       cluster.servers.forEach(copies::check);
-      checkHistories();
+      index.check();
     }
 
     faults.cutAllPower();
@@ -72,11 +72,7 @@ final class RecoveryRun extends SeededRun {
     copies.awaitAgreement();
     world.runFor(Duration.ofNanos(Searches.VISIBILITY_NANOS));
     readers.readEverything(index);
-    checkHistories();
-  }
-
-  private void checkHistories() {
-    index.byId.values().forEach(id -> id.check(RaceHistory.Start.ACKNOWLEDGEMENT));
+    index.check();
   }
 
   private void startLoad(ShareSearches shares, CopyAudit copies) {
