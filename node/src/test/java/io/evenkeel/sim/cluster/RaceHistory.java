@@ -299,6 +299,8 @@ final class RaceHistory {
     List<Attempt> earlier = deletes.stream().filter(delete -> !write.precedes(delete)).toList();
     return write.isPartial()
         || write.condition != null
+        || listings.stream().anyMatch(old -> old.version > 0 && old.version + 1 == write.version)
+        || (!write.isExternal() && write.version > 1 && earlier.size() == 1)
         || listings.stream()
             .filter(old -> old.precedes(write))
             .anyMatch(old -> earlier.stream().allMatch(delete -> delete.precedes(old)));
@@ -306,12 +308,17 @@ final class RaceHistory {
 
   /**
    * When searches must show what may be a new listing. Promise 1 counts from the acknowledgement,
-   * which an index that lags holds back while it goes on answering.
+   * which an index that lags holds back while it goes on answering. That of a write which it has superseded counts too.
    */
   private long searchableNanos(Attempt listing) {
-    return listing.result.isEmpty()
-        ? Math.max(listing.knownNanos, restNanos)
-        : listing.endedNanos + Searches.VISIBILITY_NANOS;
+    long own =
+        listing.result.isEmpty()
+            ? Math.max(listing.knownNanos, restNanos)
+            : listing.endedNanos + Searches.VISIBILITY_NANOS;
+    return superseded.stream()
+        .filter(reply -> reply.version == listing.version)
+        .mapToLong(reply -> reply.write.endedNanos + Searches.VISIBILITY_NANOS)
+        .reduce(own, Math::min);
   }
 
   private void require(boolean holds, String what, Object... evidence) {

@@ -63,6 +63,32 @@ class RaceHistoryTest {
   }
 
   @Test
+  void norOneWhoseVersionFollowsAListings() {
+    write(Kind.INDEX, 10, 20, "created");
+    id.send(Kind.DELETE, 3_000 * MILLI).endedNanos = 3_005 * MILLI;
+    show(id.send(Kind.INDEX, 3_010 * MILLI), 2, 3_020);
+
+    assertBrokenBy(() -> id.absent(search(3_030)), "a listing is missing");
+  }
+
+  @Test
+  void norASecondVersionOfAnIdThatWasNeverDeleted() {
+    id.send(Kind.INDEX, 10 * MILLI);
+    show(id.send(Kind.INDEX, 30 * MILLI), 2, 50);
+
+    assertBrokenBy(() -> id.absent(search(60)), "a listing is missing");
+  }
+
+  @Test
+  void theReplyToASupersededWriteBindsTheOneThatReplacedIt() {
+    show(id.send(Kind.INDEX, 20 * MILLI), ++version, 30);
+    write(Kind.INDEX, 10, 40, "noop");
+    id.absent(search(2_000));
+
+    assertBrokenBy(() -> id.absent(search(2_100)), "a listing is missing");
+  }
+
+  @Test
   void anUnansweredWriteBesideADeleteMayBeANewListing() {
     write(Kind.INDEX, 10, 20, "created");
     id.send(Kind.DELETE, 3_000 * MILLI).endedNanos = 3_005 * MILLI;
@@ -194,6 +220,13 @@ class RaceHistoryTest {
     reply.putObject("_shards").put("successful", 2);
     id.acknowledged(write, reply, write.endedNanos);
     return write;
+  }
+
+  private void show(Attempt write, int shownVersion, long at) {
+    ObjectNode hit = JsonNodeFactory.instance.objectNode();
+    hit.put("_seq_no", shownVersion).put("_version", shownVersion).put("_primary_term", 1);
+    hit.putObject("_source").put("number", write.number).put("base", write.number);
+    id.shown(hit, search(at));
   }
 
   private static Look search(long at) {
