@@ -33,13 +33,19 @@ public interface DocumentClient {
   /**
    * Puts a request in line for the ids that it is about to read and then write, or changes its
    * families there. It completes when the request's turn has come in this router, or it has waited
-   * too long. Later writes of those ids wait until it calls {@link #release}.
+   * too long. Later writes of those ids wait until it calls {@link #release}. A {@linkplain
+   * Reservation#PLAIN plain} write reads nothing, so it waits only when it is written.
    */
   default CompletableFuture<?> reserve(List<Reservation> reservations) {
     return CompletableFuture.completedFuture(true);
   }
 
   default void release(List<Reservation> reservations) {}
+
+  /** Whether updates are likely to race with a plain write of that id. Any thread may ask. */
+  default boolean isContested(long indexId, String id) {
+    return false;
+  }
 
   /**
    * Whether a new request with so many writes should be refused whole, before any work is spent on

@@ -135,6 +135,9 @@ public final class Versions {
     if (item.equals(Receipt.Item.MEMORY_FULL)) {
       return WriteErrors.MEMORY_FULL;
     }
+    if (item.equals(Receipt.Item.OUT_OF_TURN)) {
+      return WriteErrors.OUT_OF_TURN;
+    }
     if (item.version() != Receipt.Item.LATE.version()) {
       return item.equals(Receipt.Item.DISK_FULL) ? WriteErrors.DISK_FULL : WriteErrors.DEFERRED;
     }

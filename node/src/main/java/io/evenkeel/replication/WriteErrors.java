@@ -34,6 +34,11 @@ public final class WriteErrors {
           "version_conflict_engine_exception",
           "version conflict, the document has just been written");
 
+  /** Its router starts again, so a client sees it only if that keeps happening. */
+  public static final WriteResult.Failed OUT_OF_TURN =
+      new WriteResult.Failed(
+          LATE.status(), LATE.type(), "the listing was not written: another write came before it");
+
   /** It has the status and type of OpenSearch's block at its flood stage. */
   public static final WriteResult.Failed DISK_FULL =
       new WriteResult.Failed(
@@ -58,7 +63,7 @@ public final class WriteErrors {
 
   /** Whether a bulk's later writes of that id are refused in the same way, and its others go on. */
   public static boolean refusesOneId(WriteResult result) {
-    return result.equals(LATE) || result.equals(DISK_FULL) || result.equals(MEMORY_FULL);
+    return result.equals(LATE) || result.equals(OUT_OF_TURN) || result.equals(DISK_FULL) || result.equals(MEMORY_FULL);
   }
 
   public static WriteResult.Failed unavailable(String reason) {

@@ -19,6 +19,9 @@ public record Receipt(RequestId request, List<Item> items) {
 
     /** The same, where it is a member's memory that has none. */
     public static final Item MEMORY_FULL = new Item(Fate.DEFERRED, 2, 1, 0);
+
+    /** Passed over for an earlier request. Its router is to read the listing again in its turn. */
+    public static final Item OUT_OF_TURN = new Item(Fate.DEFERRED, 3, 0, 0);
   }
 
   /** What a write did. */

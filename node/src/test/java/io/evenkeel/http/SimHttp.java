@@ -74,10 +74,20 @@ public final class SimHttp {
     return () -> send(call, headNanos, closed, then);
   }
 
+  /** It reaches the machine now, and is handled when the result is run, as on a busy router. */
+  public Runnable hold(Call call, Consumer<Answer> then) {
+    return arrive(call, threads.nowNanos(), () -> false, then);
+  }
+
   private void send(Call call, long headNanos, BooleanSupplier closed, Consumer<Answer> then) {
+    arrive(call, headNanos, closed, then).run();
+  }
+
+  private Runnable arrive(
+      Call call, long headNanos, BooleanSupplier closed, Consumer<Answer> then) {
     var arrived =
         new Arrived(headNanos, threads.nowNanos(), connection == 0 ? ++connections : connection);
-    threads.execute(() -> read(call, arrived, permit(closed), then));
+    return () -> threads.execute(() -> read(call, arrived, permit(closed), then));
   }
 
   /** Has all further requests come on one connection, which must take them one at a time. */

@@ -76,23 +76,36 @@ final class Lines {
 
   private final Loop loop;
   private final Turns turns;
+  private final ContestedIds contested;
   private final Consumer<Booking> leaders;
   private final Map<ListingId, Line> byId = new HashMap<>();
   private long nextNumber;
 
-  Lines(Loop loop, Turns turns, Consumer<Booking> leaders) {
+  Lines(Loop loop, Turns turns, ContestedIds contested, Consumer<Booking> leaders) {
     this.loop = loop;
     this.turns = turns;
+    this.contested = contested;
     this.leaders = leaders;
   }
 
-  /** Completes when the request may read those listings. It stays in line until it leaves. */
+  /**
+   * Completes when the request may read those of the listings that it reads. It stays in line until
+   * it leaves.
+   */
   CompletableFuture<?> enter(List<Reservation> reservations) {
-    return CompletableFuture.allOf(
-        reservations.stream().map(this::enterToRead).toArray(CompletableFuture[]::new));
+    var calls = new ArrayList<CompletableFuture<?>>();
+    for (Reservation reservation : reservations) {
+      if (reservation.family() == Reservation.PLAIN) {
+        var _ = place(reservation, false);
+      } else {
+        calls.add(enterToRead(reservation));
+      }
+    }
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new));
   }
 
   private CompletableFuture<?> enterToRead(Reservation reservation) {
+    contested.note(reservation.indexId(), reservation.id());
     CompletableFuture<?> called = enter(reservation, true);
     // A write that went at once stands in no line, and may be about to change the listing.
     return inTime(
@@ -108,32 +121,39 @@ final class Lines {
    * @param sender its future completes once they all have their results
    */
   void send(List<WriteOp> ops, Supplier<CompletableFuture<?>> sender) {
-    boolean lone = ops.size() == 1;
-    var entered = new ArrayList<Reservation>(0);
-    var calls = new ArrayList<CompletableFuture<?>>(0);
-    for (WriteOp op : byId.isEmpty() && !lone ? List.<WriteOp>of() : ops) {
-      var id = new ListingId(op.indexId(), op.id());
-      if (Reservation.isNeededBy(op) && (byId.containsKey(id) || (lone && mayBePassed(op, id)))) {
-        Reservation own = Reservation.of(op);
-        if (find(own) == null) {
-          entered.add(own);
-          calls.add(inTime(own, enter(own, false)));
-        }
-      }
-    }
-    if (entered.isEmpty()) {
+    boolean passable = ops.size() == 1 && mayBePassed(ops.getFirst());
+    List<Reservation> own =
+        byId.isEmpty() && !passable
+            ? List.of()
+            : ops.stream()
+                .filter(op -> Reservation.isNeededBy(op) && (passable || hasLine(op)))
+                .map(Reservation::of)
+                .filter(each -> !hasRead(each))
+                .distinct()
+                .toList();
+    if (own.isEmpty()) {
       var _ = sender.get();
       return;
     }
     var _ =
-        CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
+        CompletableFuture.allOf(
+                own.stream()
+                    .map(each -> inTime(each, enter(each, false)))
+                    .toArray(CompletableFuture[]::new))
             .thenCompose(_ -> sender.get())
-            .thenRun(() -> entered.forEach(this::leave));
+            .thenRun(() -> own.forEach(this::leave));
   }
 
   /** A feed with external versions is never late, so it starts no line. */
-  private boolean mayBePassed(WriteOp op, ListingId id) {
-    return requireNonNull(op.arrival()).yields() && turns.isTaken(id);
+  private boolean mayBePassed(WriteOp op) {
+    WriteOp.Arrival request = op.arrival();
+    return request != null
+        && request.yields()
+        && turns.isTaken(new ListingId(op.indexId(), op.id()));
+  }
+
+  private boolean hasLine(WriteOp op) {
+    return byId.containsKey(new ListingId(op.indexId(), op.id()));
   }
 
   void leave(Reservation reservation) {
@@ -153,7 +173,7 @@ final class Lines {
     callNext(line);
   }
 
-  private CompletableFuture<?> enter(Reservation reservation, boolean reads) {
+  private Line place(Reservation reservation, boolean reads) {
     loop.requireInLoop();
     Line line = byId.computeIfAbsent(reservation.listing(), _ -> new Line());
     Ticket ticket = line.byRequest.get(reservation.request());
@@ -167,9 +187,15 @@ final class Lines {
       line.readers += reads ? 1 : 0;
     }
     ticket.reservation = reservation;
+    return line;
+  }
+
+  private CompletableFuture<?> enter(Reservation reservation, boolean reads) {
+    Line line = place(reservation, reads);
     if (line.readers == 0) {
       return CompletableFuture.completedFuture(true);
     }
+    Ticket ticket = requireNonNull(line.byRequest.get(reservation.request()));
     CompletableFuture<Boolean> called = ticket.called;
     if (called == null) {
       called = new CompletableFuture<>();
@@ -180,9 +206,11 @@ final class Lines {
     return called;
   }
 
-  private @Nullable Ticket find(Reservation reservation) {
+  /** Such a request has had its turn already. */
+  private boolean hasRead(Reservation reservation) {
     Line line = byId.get(reservation.listing());
-    return line == null ? null : line.byRequest.get(reservation.request());
+    Ticket ticket = line == null ? null : line.byRequest.get(reservation.request());
+    return ticket != null && ticket.reads;
   }
 
   private static void callNext(Line line) {

@@ -55,6 +55,7 @@ public final class RemoteDocuments implements DocumentClient {
   private final Turns turns;
   private final Convoys convoys;
   private final Lines lines;
+  private final ContestedIds contested;
   private final ReadSender reads;
   private final RefreshSender refreshes;
   private final ListingCache cache = new ListingCache(ListingCache.ROUTER_BYTES);
@@ -83,7 +84,8 @@ public final class RemoteDocuments implements DocumentClient {
     writes = new WriteSender(loop, network, calls, maps);
     turns = new Turns(loop);
     convoys = new Convoys(writes, turns);
-    lines = new Lines(loop, turns, writes::book);
+    contested = new ContestedIds(loop);
+    lines = new Lines(loop, turns, contested, writes::book);
     reads =
         new ReadSender(loops.reads, loops.asker, network, calls, maps, cache, new ReadRoom(memory));
     refreshes = new RefreshSender(loop, calls, maps);
@@ -98,7 +100,22 @@ public final class RemoteDocuments implements DocumentClient {
     var done = new CompletableFuture<List<WriteResult>>();
     Map<Integer, List<Integer>> slots = Bulk.split(ops, map.ranges());
     loop.execute(() -> Bulk.send(writes, lines, convoys, ops, map.ranges(), slots, permit, done));
-    return done;
+    return done.thenApply(results -> noteLate(ops, results));
+  }
+
+  /** The updates that made them late may all come through other routers. */
+  private List<WriteResult> noteLate(List<WriteOp> ops, List<WriteResult> results) {
+    for (int at = 0; at < results.size(); at++) {
+      if (WriteErrors.LATE.equals(results.get(at))) {
+        contested.note(ops.get(at).indexId(), ops.get(at).id());
+      }
+    }
+    return results;
+  }
+
+  @Override
+  public boolean isContested(long indexId, String id) {
+    return contested.contains(indexId, id);
   }
 
   @Override

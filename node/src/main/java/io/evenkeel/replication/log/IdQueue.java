@@ -57,7 +57,7 @@ final class IdQueue {
   }
 
   /**
-   * @param stepsBack whether its writes are all to get conflicts, so that their router starts them
+   * @param stepsBack whether its writes are all to be passed over, so that their router starts them
    *     again in their turn
    */
   record Turn(Part part, boolean stepsBack) {}
@@ -160,18 +160,13 @@ final class IdQueue {
     Part part = contender.part();
     List<WriteOp> ops = part.ops();
     int free = freeWritesOf(contender);
-    int updates = free > 0 ? 0 : (int) ops.stream().takeWhile(IdQueue::canStepBack).count();
+    int updates = free > 0 ? 0 : (int) ops.stream().takeWhile(Reservations::canStepBack).count();
     int taken = Math.max(1, free + updates);
     if (taken >= ops.size()) {
       return new Turn(part, updates > 0);
     }
     reservations.join(ops.subList(taken, ops.size()), contender.router());
     return new Turn(part.carrying(ops.subList(0, taken)), updates > 0);
-  }
-
-  /** One that found no listing would take a conflict with none for its confirmation. */
-  private static boolean canStepBack(WriteOp op) {
-    return op.fields() != null && op.retries() && !op.findsNoListing();
   }
 
   void book(Booking booking, Reservations.Router router) {

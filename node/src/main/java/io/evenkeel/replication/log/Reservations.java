@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's half of the lines for ids: see {@link Reservation}. A write waits for the earlier
- * requests of other routers. Its own router's are that router's to order, and may be waiting behind
- * it there. Times are on the group's clock.
+ * requests of other routers. It cannot wait for its own router's, which may be waiting behind it
+ * there, so it <b>steps back</b> for those. Times are on the group's clock.
  */
 final class Reservations {
   /**
@@ -128,15 +128,36 @@ final class Reservations {
       return null;
     }
     return line.places.values().stream()
-        .filter(each -> each.key.router != router.id && each.cameAt < own.cameAt)
+        .filter(
+            each ->
+                each.key.router == router.id
+                    ? each.booked && canStepBack(op) && wouldMakeLate(own, each)
+                    : each.cameAt < own.cameAt)
         .filter(each -> !Reservation.mayPass(own.family, each.family))
         .min(Comparator.comparingLong(Place::cameAt))
         .orElse(null);
   }
 
+  /** Whether its router has made it from a listing that it read, and can do so again. */
+  static boolean canStepBack(WriteOp op) {
+    WriteOp.Arrival request = op.arrival();
+    return request != null
+        && request.yields()
+        && request.retries() != null
+        && (op.fields() != null || op.basis() != null);
+  }
+
+  /** It goes by their router's clock, on which that router puts them in the same order. */
+  private static boolean wouldMakeLate(Place place, Place other) {
+    Arrived request = place.key.request;
+    Arrived earlier = other.key.request;
+    return request.middleNanos() - earlier.middleNanos() > 0
+        && request.latestNanos() - earlier.earliestNanos() > Timing.WINDOW;
+  }
+
   /**
-   * Whether a part's first write has to wait for a request that came after another of the part's
-   * router. A router has one part of an id under way, so the three would wait for each other.
+   * Whether a part's first write has to wait for a request that is, or came after, another of the
+   * part's router. A router has one part of an id under way, so they would wait for each other.
    */
   boolean isInTheWay(List<WriteOp> ops, Router router) {
     Place ahead = aheadOf(ops.getFirst(), router);

@@ -232,7 +232,12 @@ final class Sequencer {
       obstacle = Obstacle.OVERTAKEN;
       return null;
     }
-    if (stepsBack || (!op.onlyAsks() && !Versions.allow(op, before))) {
+    if (stepsBack) {
+      refused.add(op.chain());
+      retried.add(op.chain());
+      return Receipt.Item.OUT_OF_TURN;
+    }
+    if (!op.onlyAsks() && !Versions.allow(op, before)) {
       return conflict(op, before);
     }
     Footprint footprint = leader.footprintOf(id, before);

@@ -229,6 +229,11 @@ final class PendingAction {
     return readsFirst() && !(action.condition() instanceof Condition.External);
   }
 
+  /** Whether it replaces or deletes the whole listing, whatever is stored. */
+  boolean isPlain() {
+    return !readsFirst() && kind != WriteOp.Kind.CREATE && condition instanceof Condition.None;
+  }
+
   /** See {@link Reservation#family}. Equal updates commute, and a leader runs scripts again. */
   long family() {
     if (!isUpdate() || !mayRerun() || lostRaces > 1) {
@@ -428,11 +433,11 @@ final class PendingAction {
 
   /** Ends the job, unless it has lost a race and may start again. */
   void finish(WriteResult result) {
-    boolean again =
+    boolean lost =
         isUpdate() ? result.isConflict() && retries() : result.equals(WriteErrors.OTHER_BASIS);
-    if (again && isUpdate() && unconfirmed == null) {
+    if (lost && isUpdate() && unconfirmed == null) {
       lostRaces++;
-    } else if (again) {
+    } else if (lost || result.equals(WriteErrors.OUT_OF_TURN)) {
       if (++newBases > MOST_NEW_BASES) {
         fail(
             ApiException.overloaded(

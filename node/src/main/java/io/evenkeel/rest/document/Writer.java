@@ -355,14 +355,22 @@ final class Writer {
     if (!arrival.yields()) {
       return;
     }
-    for (PendingAction job :
-        jobs.stream().filter(PendingAction::needsATurn).limit(Bases.MOST_UPDATES).toList()) {
-      long family = jobs.size() == 1 ? job.family() : Reservation.IN_BULK;
-      // A bulk's counters pass each other at their leaders, and have no need of a turn.
-      if (jobs.size() == 1 || job.family() != Reservation.ADDING) {
-        reserved.put(
-            job, new Reservation(index.id(), job.action().id(), arrival.request(), family));
+    int readers = 0;
+    for (PendingAction job : jobs) {
+      String id = job.action().id();
+      long family;
+      if (job.isPlain() && documents.isContested(index.id(), id)) {
+        family = Reservation.PLAIN; // An update would pass it while its listings are checked.
+      } else if (!job.needsATurn() || readers++ >= Bases.MOST_UPDATES) {
+        continue;
+      } else if (jobs.size() == 1) {
+        family = job.family();
+      } else if (job.family() != Reservation.ADDING) {
+        family = Reservation.IN_BULK;
+      } else {
+        continue; // A bulk's counters pass each other at their leaders.
       }
+      reserved.put(job, new Reservation(index.id(), id, arrival.request(), family));
     }
     if (!reserved.isEmpty()) {
       documents.reserve(List.copyOf(reserved.values())).join();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.http.SimHttp.Call;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.testing.KnownBug;
@@ -142,6 +143,68 @@ class RacingUpdatesTest {
           assertThat(stuck.get().status()).isEqualTo(429);
           assertThat(run.ok(Caller.LOCAL, "GET /ads/_source/1").path("n").asInt()).isEqualTo(2);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"POST /ads/_update/1 {'doc': {'n': 7}}", NOOP, CLICK})
+  void anUpdateThatIsUnderWayStepsBackForItsRoutersEarlierWrite(String update) {
+    play(
+        () -> {
+          var answers = new ArrayList<Answer>();
+          var put = new Call("PUT", "/ads/_doc/1", "{\"owner\": \"acme\", \"n\": 6}");
+          Runnable slow = run.cluster.routers.getFirst().http.hold(put, answers::add);
+          run.world.runFor(Duration.ofMillis(30));
+          run.world.filter((_, _, message) -> bringsAnUpdate(message));
+          Supplier<Answer> later = run.send(0, Caller.LOCAL, update);
+          run.world.runFor(Duration.ofMillis(500));
+          slow.run();
+          run.world.filter((_, _, _) -> false);
+
+          assertThat(later.get().status()).isEqualTo(200);
+          run.pass(1);
+          assertThat(answers).extracting(Answer::status).containsExactly(200);
+          assertThat(run.ok(Caller.LOCAL, "GET /ads/_source/1").path("n").asInt())
+              .isEqualTo(update.equals(NOOP) ? 6 : 7);
+        });
+  }
+
+  /** The bulk is held up by its other id. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowBulkKeepsThePlaceOfAnIdThatItsRouterKnowsToBeUpdated(boolean onlyFromARefusal) {
+    play(
+        () -> {
+          if (onlyFromARefusal) {
+            assertThat(slowBulkBesideAClick()).containsExactly("200", "429");
+          } else {
+            run.ok(Caller.LOCAL, CLICK);
+          }
+
+          assertThat(slowBulkBesideAClick()).containsExactly("200", "200");
+          assertThat(run.ok(Caller.LOCAL, "GET /ads/_source/1").path("n").asInt()).isEqualTo(51);
+        });
+  }
+
+  private List<String> slowBulkBesideAClick() {
+    run.world.filter((_, _, message) -> bringsAnUpdate(message));
+    run.send(0, Caller.LOCAL, "POST /ads/_update/2 {'script': 'ctx._source.n += 1'}");
+    run.world.runFor(Duration.ofMillis(500));
+    run.world.filter((_, _, _) -> false);
+    Supplier<Answer> bulk =
+        run.send(
+            0,
+            Caller.LOCAL,
+            "POST /ads/_bulk {'update': {'_id': '2'}}\n{'doc': {'n': 0}}\n{'index': {'_id': '1'}}\n{'n': 50}\n");
+    run.world.runFor(Duration.ofMillis(50));
+    assertThat(run.send(1, Caller.LOCAL, CLICK).get().status()).isEqualTo(200);
+    return bulk.get().json().findValuesAsText("status");
+  }
+
+  private static boolean bringsAnUpdate(Message message) {
+    return message instanceof WriteAttempt attempt
+        && attempt.parts().stream()
+            .flatMap(part -> part.ops().stream())
+            .anyMatch(op -> op.fields() != null);
   }
 
   @ParameterizedTest
