@@ -42,6 +42,11 @@ public interface DocumentClient {
 
   default void release(List<Reservation> reservations) {}
 
+  /** The clock that dates its router's requests. */
+  default long nowNanos() {
+    return 0;
+  }
+
   /** Whether updates are likely to race with a plain write of that id. Any thread may ask. */
   default boolean isContested(long indexId, String id) {
     return false;

@@ -10,6 +10,7 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.SourceWalker;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
+import io.evenkeel.wire.Since;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,9 +26,10 @@ import org.jspecify.annotations.Nullable;
  * @param params a JSON object
  * @param wordless by path, the fields in which it may differ, each with the greatest size that the
  *     script may give its number
+ * @param ranNanos when its router's wall clock showed {@code nowMillis}, on that router's own clock
  */
 public record Rerun(
-    String script, String params, String index, long nowMillis, Map<String, Double> wordless) {
+    String script, String params, String index, long nowMillis, Map<String, Double> wordless, @Since(Asked.LEVEL) @Nullable Long ranNanos) {
   public static final int LEVEL = 17;
 
   /** It runs on the leader's loop, so all of it is small. */
@@ -41,21 +43,21 @@ public record Rerun(
 
   /** That of an update whose script gave this source, or null if it cannot have one. */
   public static @Nullable Rerun of(
-      ScriptText text, UpdateScript.Context context, ObjectNode source, Schema schema) {
+      ScriptText text, UpdateScript.Context context, long ranNanos, ObjectNode source, Schema schema) {
     String params = text.params().toString();
     if (text.source().length() + params.length() > MOST_SCRIPT_CHARS || schema.next() != null) {
       return null;
     }
     var wordless = new TreeMap<String, Double>();
     SourceWalker.walk(source, "", slot -> noteIfWordless(slot, schema, wordless));
-    return new Rerun(text.source(), params, context.index(), context.nowMillis(), wordless);
+    return new Rerun(text.source(), params, context.index(), context.nowMillis(), wordless, ranNanos);
   }
 
   /** The same, where the result may differ only in the fields whose paths pass a test. */
   public Rerun confinedTo(Predicate<String> paths) {
     var fewer = new TreeMap<>(wordless);
     fewer.keySet().removeIf(paths.negate());
-    return new Rerun(script, params, index, nowMillis, fewer);
+    return new Rerun(script, params, index, nowMillis, fewer, ranNanos);
   }
 
   /** Whether a run has touched only fields in which it may differ. Null stands for all. */
@@ -103,8 +105,11 @@ public record Rerun(
   /**
    * The write as its router would have made it from the stored listing. If it has no rerun, needs
    * none, or would come out otherwise than was checked, it is returned as it is.
+   *
+   * @param routerNanos what its router's clock shows now. With the first run's {@code ctx._now}, a
+   *     script that was held up would set back the time that a later one has stored
    */
-  public static WriteOp on(@Nullable Listing stored, WriteOp op) {
+  public static WriteOp on(@Nullable Listing stored, WriteOp op, long routerNanos) {
     Rerun rerun = op.rerun();
     byte[] before = stored == null ? null : stored.source();
     byte[] checked = op.source();
@@ -119,8 +124,8 @@ public record Rerun(
     }
     try {
       var script = new UpdateScript(new ScriptText(rerun.script, StrictJson.stored(rerun.params)));
-      var context =
-          new UpdateScript.Context(rerun.index, op.id(), stored.version(), rerun.nowMillis);
+      long millis = rerun.millisAt(routerNanos);
+      var context = new UpdateScript.Context(rerun.index, op.id(), stored.version(), millis);
       ObjectNode old = parse(before);
       UpdateScript.Edit edit = script.run(old.deepCopy(), context, mostWork(op));
       Fields declared = op.fields();
@@ -132,10 +137,14 @@ public record Rerun(
         return op;
       }
       byte[] after = StrictJson.bytes(edit.source());
-      return rerun.fits(parse(after), parse(checked), old, "") ? op.rebased(stored, after) : op;
+      return rerun.fits(parse(after), parse(checked), old, "", millis) ? op.rebased(stored, after) : op;
     } catch (RuntimeException _) {
       return op; // After the conflict, its router meets the same error, and reports it.
     }
+  }
+
+  private long millisAt(long routerNanos) {
+    return nowMillis + (ranNanos == null ? 0 : Math.max(0, routerNanos - ranNanos) / Timing.MILLI);
   }
 
   /** A script that needs more than its write has been counted for goes back to its router. */
@@ -147,7 +156,7 @@ public record Rerun(
     return StrictJson.object(source, "json_parse_exception");
   }
 
-  private boolean fits(JsonNode value, JsonNode checked, JsonNode old, String path) {
+  private boolean fits(JsonNode value, JsonNode checked, JsonNode old, String path, long millis) {
     if (value.isObject() && checked.isObject()) {
       return value.size() == checked.size()
           && value
@@ -159,7 +168,7 @@ public record Rerun(
                         field.getValue(),
                         checked.path(key),
                         old.path(key),
-                        SourceWalker.path(path, key));
+                        SourceWalker.path(path, key), millis);
                   });
     }
     Double greatest = wordless.get(path);
@@ -170,9 +179,14 @@ public record Rerun(
     }
     return value.equals(checked)
         || value.equals(old)
+        || (isTime(checked, nowMillis) && isTime(value, millis))
         || (value.isNumber()
             && checked.isNumber()
             && value.isIntegralNumber() == checked.isIntegralNumber()
             && Math.abs(value.doubleValue()) < greatest);
+  }
+
+  private static boolean isTime(JsonNode value, long millis) {
+    return value.isLong() && value.longValue() == millis;
   }
 }

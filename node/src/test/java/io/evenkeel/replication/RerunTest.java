@@ -18,7 +18,7 @@ class RerunTest {
 
   @Test
   void aScopedUsersScriptRunsAgainWhileItKeepsToItsFields() {
-    assertThat(Rerun.on(stored(7), write(true)).source()).isEqualTo(source(8));
+    assertThat(Rerun.on(stored(7), write(true), 0).source()).isEqualTo(source(8));
   }
 
   /** Those are declared by their hashes, and a user can choose a name for its hash. */
@@ -26,19 +26,19 @@ class RerunTest {
   void itReadsNoOtherThoughThatSeemsDeclared() {
     WriteOp sent = write(true);
 
-    assertThat(Rerun.on(stored(70), sent)).isSameAs(sent);
+    assertThat(Rerun.on(stored(70), sent, 0)).isSameAs(sent);
   }
 
   @Test
   void anyOtherUsersMayReadWhatItHasDeclared() {
-    assertThat(Rerun.on(stored(70), write(false)).source()).isEqualTo(source(75));
+    assertThat(Rerun.on(stored(70), write(false), 0).source()).isEqualTo(source(75));
   }
 
   @Test
   void aScriptThatFailsOnlyOnTheLeaderGoesBackToItsRouter() {
     WriteOp sent = write(false, "ctx._source.bid = Instant.parse('" + Instant.MAX + "')");
 
-    assertThat(Rerun.on(stored(7), sent)).isSameAs(sent);
+    assertThat(Rerun.on(stored(7), sent, 0)).isSameAs(sent);
   }
 
   @Test
@@ -46,7 +46,7 @@ class RerunTest {
     String doubling = "def s = 'aaaaaaaa';" + "s += s;".repeat(12);
     WriteOp sent = write(false, doubling + "ctx._source.bid++");
 
-    assertThat(Rerun.on(stored(7), sent)).isSameAs(sent);
+    assertThat(Rerun.on(stored(7), sent, 0)).isSameAs(sent);
   }
 
   private static WriteOp write(boolean scoped) {
@@ -68,7 +68,7 @@ class RerunTest {
         new WriteOp.Arrival(0, false)
             .afterReading(Fields.of(Set.of("bid", "secret"), false, null), true),
         scoped ? read : null,
-        new Rerun(script, "{}", "jobs", 0, Map.of("bid", 1_000.0)));
+        new Rerun(script, "{}", "jobs", 0, Map.of("bid", 1_000.0), null));
   }
 
   private static Listing stored(int bid) {

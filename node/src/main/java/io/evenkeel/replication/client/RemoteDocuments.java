@@ -114,6 +114,11 @@ public final class RemoteDocuments implements DocumentClient {
   }
 
   @Override
+  public long nowNanos() {
+    return loop.nowNanos();
+  }
+
+  @Override
   public boolean isContested(long indexId, String id) {
     return contested.contains(indexId, id);
   }

@@ -43,6 +43,11 @@ record Dates(
     return fresh && sentBy - sentAt > 2 * roundTrip + (bulk ? 5 * WINDOW : WINDOW);
   }
 
+  /** What the router's clock shows now, at least. */
+  long routerNow() {
+    return attempt.sentNanos() + now - sentBy;
+  }
+
   /** A write with no request counts as asked for when it was sent. */
   Asked asked(@Nullable Arrival given) {
     Arrival request = given == null ? new Arrival(attempt.sentNanos(), false) : given;

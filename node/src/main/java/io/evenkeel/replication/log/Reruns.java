@@ -17,7 +17,12 @@ final class Reruns {
     }
   }
 
+  private final long routerNanos;
   private @Nullable IdentityHashMap<WriteOp, Made> bySent;
+
+  Reruns(long routerNanos) {
+    this.routerNanos = routerNanos;
+  }
 
   /** As {@link Rerun#on}. */
   WriteOp on(@Nullable Listing stored, WriteOp sent) {
@@ -27,7 +32,7 @@ final class Reruns {
     bySent = bySent == null ? new IdentityHashMap<>() : bySent;
     Made made = bySent.get(sent);
     if (made == null || !made.isFrom(stored)) {
-      made = new Made(stored, Rerun.on(stored, sent));
+      made = new Made(stored, Rerun.on(stored, sent, routerNanos));
       bySent.put(sent, made);
     }
     return made.op;

@@ -68,7 +68,7 @@ final class Sequencer {
   private final List<Edit> edits = new ArrayList<>();
   private final List<byte[]> analyses = new ArrayList<>();
   private final List<CoalescedEdits> coalescings = new ArrayList<>();
-  private final Reruns reruns = new Reruns();
+  private final Reruns reruns;
   private final Set<String> decided = new HashSet<>();
   private final Set<String> passedOver = new HashSet<>();
 
@@ -100,6 +100,7 @@ final class Sequencer {
     part = turn.part();
     stepsBack = turn.stepsBack();
     this.dates = dates;
+    reruns = new Reruns(dates.routerNow());
     member = leader.member;
     this.leader = leader;
     this.candidates = candidates;

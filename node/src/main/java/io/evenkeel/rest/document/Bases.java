@@ -69,7 +69,7 @@ final class Bases {
     for (long grown = 0; taken < read.size() && grown < MOST_BYTES; taken++) {
       PendingAction job = updates.get(taken);
       ReadResult listing = read.get(taken);
-      job.step(() -> job.baseOn(listing, from, indexes));
+      job.step(() -> job.baseOn(listing, from, indexes, documents::nowNanos));
       long bytes = job.grownBytes();
       if (bytes > 0) {
         job.step(() -> hold(bytes));

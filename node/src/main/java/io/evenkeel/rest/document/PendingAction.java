@@ -26,6 +26,7 @@ import io.evenkeel.rest.index.Fence;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
@@ -79,6 +80,7 @@ final class PendingAction {
   private int lostRaces;
   private long judgedVersion;
   private long nowMillis;
+  private long nowNanos;
   private @Nullable OpenIndex index;
   private WriteOp.Kind kind;
   private Condition condition;
@@ -248,7 +250,7 @@ final class PendingAction {
   }
 
   /** Takes the listing as it has been read from that index. */
-  void baseOn(ReadResult stored, OpenIndex from, Indexes indexes) {
+  void baseOn(ReadResult stored, OpenIndex from, Indexes indexes, Clock clock) {
     Fence fence = from.fence();
     if (fence != null && !indexes.groupsCheckBases()) {
       throw ApiException.blocked(
@@ -259,6 +261,7 @@ final class PendingAction {
     if (isUpdate()) {
       index = from;
       nowMillis = indexes.nowMillis();
+      nowNanos = clock.nowNanos();
       baseOn(fenced == null ? stored : fenced.shown());
     }
   }
@@ -335,7 +338,7 @@ final class PendingAction {
       after = made.writes() ? made.source().toArray() : null;
       if (made.writes() && mayRerun()) {
         rerun =
-            Rerun.of(made.script().text(), made.context(), made.edit().source(), index().schema());
+            Rerun.of(made.script().text(), made.context(), nowNanos, made.edit().source(), index().schema());
         if (rerun != null && fenced != null) {
           rerun = fenced.confined(rerun, made.edit().touched());
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Caller;
 import io.evenkeel.http.SimHttp.Answer;
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Scripts through two routers at once, on a simulated cluster. */
 class ScriptedUpdatesTest {
   private static final String CLICK = "POST /ads/_update/1 {'script': 'ctx._source.n += 1'}";
+  private static final String STAMP = "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.seen = ctx._now'}";
 
   private BackupScript run;
 
@@ -75,15 +77,16 @@ class ScriptedUpdatesTest {
         });
   }
 
-  @Test
-  void aBusyCounterTakesNoTurnForEachConflict() {
+  @ParameterizedTest
+  @ValueSource(strings = {CLICK, STAMP})
+  void aBusyCounterTakesNoTurnForEachConflict(String click) {
     play(
         () -> {
           long start = run.world.nowNanos();
-          ok(CLICK);
+          ok(click);
           long alone = run.world.nowNanos() - start;
           start = run.world.nowNanos();
-          assertThat(atOnce(100, CLICK)).containsOnly(200);
+          assertThat(atOnce(100, click)).containsOnly(200);
 
           assertThat(run.world.nowNanos() - start).as("simulated time").isLessThan(20 * alone);
           assertThat(ok("GET /ads/_source/1").path("n").asInt()).isEqualTo(101);
@@ -200,6 +203,22 @@ class ScriptedUpdatesTest {
         });
   }
 
+  @Test
+  void aScriptThatIsHeldUpDoesNotSetBackTheTimeThatAnEqualOneHasStored() {
+    play(
+        () -> {
+          Supplier<Answer> early = send(1, STAMP);
+          run.world.filter((_, _, message) -> message instanceof WriteAttempt);
+          run.world.runFor(Duration.ofMillis(500));
+          run.world.filter((_, _, _) -> false);
+          ok(STAMP);
+          long later = ok("GET /ads/_source/1").path("seen").asLong();
+
+          assertThat(early.get().json().path("_version").asInt()).isEqualTo(3);
+          assertThat(ok("GET /ads/_source/1").path("seen").asLong()).isGreaterThan(later);
+        });
+  }
+
   private String result(String request) {
     return ok(request).path("result").asText();
   }
@@ -216,7 +235,7 @@ class ScriptedUpdatesTest {
             started -> {
               run = started;
               ok(
-                  "PUT /ads {'mappings': {'properties': {'n': {'type': 'long'}, 'small': {'type': 'byte'}, 'code': {'type': 'keyword'}}}}");
+                  "PUT /ads {'mappings': {'properties': {'n': {'type': 'long'}, 'small': {'type': 'byte'}, 'seen': {'type': 'date'}, 'code': {'type': 'keyword'}}}}");
               ok("PUT /ads/_doc/1 {'n': 0, 'small': 0, 'code': 0}");
               events.run();
             })
