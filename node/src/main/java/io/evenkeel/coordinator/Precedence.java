@@ -7,7 +7,6 @@ import io.evenkeel.map.CoordinatorCalls.Done;
 import io.evenkeel.map.CoordinatorCalls.Reply;
 import io.evenkeel.map.CoordinatorCalls.Ticket;
 import io.evenkeel.map.Outcome;
-import io.evenkeel.map.Wish;
 import io.evenkeel.runtime.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -36,7 +35,7 @@ final class Precedence {
    * @param driftNanos how far off they can be if not
    */
   private record Dated(
-      List<Wish> wishes, long earliestNanos, long latestNanos, long linkNanos, long driftNanos) {
+      WishTree wishes, long earliestNanos, long latestNanos, long linkNanos, long driftNanos) {
     /** Only the last try widens the window by a slow link, since a better date could tell. */
     boolean mayFollow(Dated other, boolean lastTry) {
       long atMost = latestNanos - other.earliestNanos;
@@ -88,13 +87,12 @@ final class Precedence {
   }
 
   private boolean isLate(NoteIntent intent, Dated dated) {
-    var own = new WishTree(dated.wishes);
     return (forgotten != null && forgotten.mayFollow(dated, intent.lastTry()))
         || intents.entrySet().stream()
             .filter(each -> each.getKey() != intent.request())
             .map(Map.Entry::getValue)
             .filter(other -> other.mayFollow(dated, intent.lastTry()))
-            .anyMatch(other -> own.contradicts(new WishTree(other.wishes)));
+            .anyMatch(other -> dated.wishes.contradicts(other.wishes));
   }
 
   /** Takes each entry of the log, and the map after it. */
@@ -113,13 +111,16 @@ final class Precedence {
     }
   }
 
-  /** The rates of two machines' clocks may differ by 2%. */
   private Dated date(NoteIntent intent, long sentAfterNanos) {
     long age = intent.ageNanos();
     long now = clock.nowNanos();
     long oldest = age + intent.heldNanos();
     return new Dated(
-        intent.wishes(), sentAfterNanos - oldest, now - age, now - sentAfterNanos, oldest / 50);
+        new WishTree(intent.wishes()),
+        sentAfterNanos - oldest,
+        now - age,
+        now - sentAfterNanos,
+        Clock.drift(oldest));
   }
 
   private void note(NoteIntent intent, Dated dated) {
@@ -141,7 +142,7 @@ final class Precedence {
 
   private void forget(long nanos) {
     if (forgotten == null || nanos - forgotten.latestNanos > 0) {
-      forgotten = new Dated(List.of(), nanos, nanos, 0, 0);
+      forgotten = new Dated(new WishTree(List.of()), nanos, nanos, 0, 0);
     }
   }
 }

@@ -4,6 +4,7 @@ import io.evenkeel.map.ChangeDate;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -25,10 +26,10 @@ final class ServersTime {
   private static final int READINGS = 3;
 
   private record Reading(long millis, long askedNanos) {
-    /** The answer was rounded down, and the rates of two machines' clocks may differ by 2%. */
+    /** The answer was rounded down. */
     long latestAt(long nowNanos) {
       long nanos = nowNanos - askedNanos;
-      return millis + 1 + Math.ceilDiv(nanos + nanos / 50, 1_000_000);
+      return millis + 1 + Math.ceilDiv(nanos + Clock.drift(nanos), 1_000_000);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request's wishes, by their paths. Two wishes contradict each other if their values differ,
@@ -53,14 +54,29 @@ final class WishTree {
 
   private final Set<Wish> wishes;
   private final boolean widened;
-  private final Node root = new Node();
+
+  /** Made when it is first needed, since most requests race with none. */
+  private @Nullable Node root;
 
   WishTree(List<Wish> wishes) {
     this.wishes = new HashSet<>(wishes);
     widened =
         wishes.stream().filter(wish -> wish.path().stream().anyMatch(WishTree::isPattern)).count()
             > MOST_WITH_PATTERNS;
-    wishes.forEach(wish -> root.add(pathOf(wish), wish.value()));
+  }
+
+  int size() {
+    return wishes.size();
+  }
+
+  private Node root() {
+    if (root == null) {
+      root = new Node();
+      for (Wish wish : wishes) {
+        root.add(pathOf(wish), wish.value());
+      }
+    }
+    return root;
   }
 
   /** Two wishes that both requests have, as to remove an alias everywhere and add it, agree. */
@@ -71,7 +87,7 @@ final class WishTree {
   private boolean hasOwnWishAgainst(WishTree other) {
     return wishes.stream()
         .filter(wish -> !other.wishes.contains(wish))
-        .anyMatch(wish -> other.root.contradicts(pathOf(wish), wish.value()));
+        .anyMatch(wish -> other.root().contradicts(pathOf(wish), wish.value()));
   }
 
   private List<String> pathOf(Wish wish) {

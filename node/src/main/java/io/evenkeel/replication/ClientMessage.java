@@ -3,6 +3,7 @@ package io.evenkeel.replication;
 import io.evenkeel.map.LogPosition;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.Seal;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.store.Excerpt;
@@ -193,7 +194,7 @@ public sealed interface ClientMessage extends Message.OfListings {
 
     /** A reading that the server's clock had reached when this was sent. */
     public long sentAfterNanos() {
-      return expiresNanos - Timing.ADMISSION + Timing.drift(Timing.ADMISSION);
+      return expiresNanos - Timing.ADMISSION + Clock.drift(Timing.ADMISSION);
     }
 
     @Override

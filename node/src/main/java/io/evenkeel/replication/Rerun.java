@@ -29,7 +29,12 @@ import org.jspecify.annotations.Nullable;
  * @param ranNanos when its router's wall clock showed {@code nowMillis}, on that router's own clock
  */
 public record Rerun(
-    String script, String params, String index, long nowMillis, Map<String, Double> wordless, @Since(Asked.LEVEL) @Nullable Long ranNanos) {
+    String script,
+    String params,
+    String index,
+    long nowMillis,
+    Map<String, Double> wordless,
+    @Since(Asked.LEVEL) @Nullable Long ranNanos) {
   public static final int LEVEL = 17;
 
   /** It runs on the leader's loop, so all of it is small. */
@@ -43,14 +48,19 @@ public record Rerun(
 
   /** That of an update whose script gave this source, or null if it cannot have one. */
   public static @Nullable Rerun of(
-      ScriptText text, UpdateScript.Context context, long ranNanos, ObjectNode source, Schema schema) {
+      ScriptText text,
+      UpdateScript.Context context,
+      long ranNanos,
+      ObjectNode source,
+      Schema schema) {
     String params = text.params().toString();
     if (text.source().length() + params.length() > MOST_SCRIPT_CHARS || schema.next() != null) {
       return null;
     }
     var wordless = new TreeMap<String, Double>();
     SourceWalker.walk(source, "", slot -> noteIfWordless(slot, schema, wordless));
-    return new Rerun(text.source(), params, context.index(), context.nowMillis(), wordless, ranNanos);
+    return new Rerun(
+        text.source(), params, context.index(), context.nowMillis(), wordless, ranNanos);
   }
 
   /** The same, where the result may differ only in the fields whose paths pass a test. */
@@ -137,7 +147,9 @@ public record Rerun(
         return op;
       }
       byte[] after = StrictJson.bytes(edit.source());
-      return rerun.fits(parse(after), parse(checked), old, "", millis) ? op.rebased(stored, after) : op;
+      return rerun.fits(parse(after), parse(checked), old, "", millis)
+          ? op.rebased(stored, after)
+          : op;
     } catch (RuntimeException _) {
       return op; // After the conflict, its router meets the same error, and reports it.
     }
@@ -168,7 +180,8 @@ public record Rerun(
                         field.getValue(),
                         checked.path(key),
                         old.path(key),
-                        SourceWalker.path(path, key), millis);
+                        SourceWalker.path(path, key),
+                        millis);
                   });
     }
     Double greatest = wordless.get(path);

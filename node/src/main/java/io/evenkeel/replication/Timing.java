@@ -1,6 +1,7 @@
 package io.evenkeel.replication;
 
 import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Clock;
 import java.time.Duration;
 
 /** The times that the protocol rests on, in nanoseconds. All nodes must agree on the lease. */
@@ -177,7 +178,9 @@ public final class Timing {
     require(LONGEST_PARKING + 2 * TICK.toNanos() < RESEND, "nor is one that waits for balance");
     require(BALANCE_WAIT < WRITE_DEADLINE, "a write that waits in vain is refused, not unknown");
     require(PLEDGE_LIFE < WRITE_DEADLINE, "a write outlasts a joiner that cannot catch up");
-    require(2 * drift(CLOCK_READING_LIFE) < ADMISSION, "an old reading leaves time to be admitted");
+    require(
+        2 * Clock.drift(CLOCK_READING_LIFE) < ADMISSION,
+        "an old reading leaves time to be admitted");
     require(WRITE_DEADLINE <= ATTEMPT_MEMORY, "an attempt is known while its router waits");
     require(STALL < WRITE_DEADLINE, "a write outlasts the eviction of a stuck disk");
     require(
@@ -194,13 +197,8 @@ public final class Timing {
     }
   }
 
-  /** How far two clocks can come apart in that time. Their rates may differ by 2%. */
-  public static long drift(long nanos) {
-    return nanos / 50;
-  }
-
   /** How long a grantor honours a lease of that length. */
   public static long promise(long leaseNanos) {
-    return leaseNanos + drift(leaseNanos);
+    return leaseNanos + Clock.drift(leaseNanos);
   }
 }

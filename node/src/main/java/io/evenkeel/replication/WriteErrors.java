@@ -63,7 +63,10 @@ public final class WriteErrors {
 
   /** Whether a bulk's later writes of that id are refused in the same way, and its others go on. */
   public static boolean refusesOneId(WriteResult result) {
-    return result.equals(LATE) || result.equals(OUT_OF_TURN) || result.equals(DISK_FULL) || result.equals(MEMORY_FULL);
+    return result.equals(LATE)
+        || result.equals(OUT_OF_TURN)
+        || result.equals(DISK_FULL)
+        || result.equals(MEMORY_FULL);
   }
 
   public static WriteResult.Failed unavailable(String reason) {

@@ -7,4 +7,9 @@ public interface Clock {
   Clock SYSTEM = BootClock::nowNanos;
 
   long nowNanos();
+
+  /** How far two machines' clocks can come apart in that time. Their rates may differ by 2%. */
+  static long drift(long nanos) {
+    return nanos / 50;
+  }
 }

@@ -54,6 +54,6 @@ final class ServerClocks {
       return null;
     }
     long elapsed = localNanos - reading.receivedNanos;
-    return reading.serverNanos + elapsed - Timing.drift(elapsed);
+    return reading.serverNanos + elapsed - Clock.drift(elapsed);
   }
 }

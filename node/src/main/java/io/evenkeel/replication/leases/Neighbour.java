@@ -5,6 +5,7 @@ import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.PeerMessage.Heartbeat;
 import io.evenkeel.replication.PeerMessage.LeaseRequest;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.DiskSpace;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -103,7 +104,7 @@ final class Neighbour {
   /** A time that its clock has passed, if it has been heard. */
   @Nullable Long clockHasPassed(long nowNanos) {
     long elapsed = nowNanos - readAtNanos;
-    return clockNanos == null ? null : clockNanos + elapsed - Timing.drift(elapsed);
+    return clockNanos == null ? null : clockNanos + elapsed - Clock.drift(elapsed);
   }
 
   /** Notes the time on a message that arrived then. The quickest message tells the most. */

@@ -6,8 +6,8 @@ import static io.evenkeel.replication.Timing.WINDOW;
 
 import io.evenkeel.replication.Asked;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
-import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp.Arrival;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.store.Stamps;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +53,8 @@ record Dates(
     Arrival request = given == null ? new Arrival(attempt.sentNanos(), false) : given;
     long width = request.latestNanos() - request.earliestNanos();
     long age = attempt.sentNanos() - request.latestNanos();
-    long earliest = sentAt - age - width - Timing.drift(age + width);
-    long leeway = roundTrip + Timing.drift(age);
+    long earliest = sentAt - age - width - Clock.drift(age + width);
+    long leeway = roundTrip + Clock.drift(age);
     Stamps start = request.start();
     if (start != null) {
       // A task's start spares it hours of drift, but a change of leader may cost the clock time.
@@ -65,7 +65,7 @@ record Dates(
     }
     return new Asked(
         earliest,
-        sentBy - age + Timing.drift(age),
+        sentBy - age + Clock.drift(age),
         attempt.attempt().router(),
         request.latestNanos(),
         width,

@@ -3,6 +3,7 @@ package io.evenkeel.replication.log;
 import io.evenkeel.replication.ClientMessage.Stage;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.Clock;
 import java.util.LinkedHashMap;
 
 /**
@@ -30,7 +31,7 @@ final class RouterClocks {
     Sent last = lastSent.get(attempt.attempt().router());
     if (last != null) {
       long elapsed = attempt.sentNanos() - last.routerNanos;
-      long drift = Timing.drift(Math.abs(elapsed));
+      long drift = Clock.drift(Math.abs(elapsed));
       long from = Math.max(earliest, last.earliestNanos + elapsed - drift);
       long to = Math.min(latest, last.latestNanos + elapsed + drift);
       // An attempt that contradicts the last shows that a clock has stood still since.

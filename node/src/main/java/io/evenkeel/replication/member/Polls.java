@@ -2,6 +2,7 @@ package io.evenkeel.replication.member;
 
 import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.Clock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ final class Polls {
   static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** No search waits behind a poll that is older than this. */
-  private static final long FRESH = Timing.UNHEARD - Timing.drift(2 * Timing.UNHEARD);
+  private static final long FRESH = Timing.UNHEARD - Clock.drift(2 * Timing.UNHEARD);
 
   private record Poll(long epoch, long startNanos, CompletableFuture<Boolean> settled) {}
 

@@ -8,6 +8,7 @@ import io.evenkeel.replication.TimedEdits.Owed;
 import io.evenkeel.replication.TimedEdits.Step;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Schedule.Window;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.store.GroupLog;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -200,7 +201,7 @@ public final class Timetable {
     long ahead = leaderNanos - word.nanos();
     return word.yourNanos() == null
         ? host.now() - LONG_AGO
-        : word.yourNanos() + ahead - Timing.drift(Math.abs(ahead));
+        : word.yourNanos() + ahead - Clock.drift(Math.abs(ahead));
   }
 
   /** The last position that this member will show when it is due. */

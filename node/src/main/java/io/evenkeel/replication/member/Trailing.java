@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.Overwrites.Logged;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,7 @@ import java.util.function.Predicate;
  * Precedence given way}.
  */
 public final class Trailing {
-  private static final long TRUST = Timing.UNHEARD - Timing.drift(2 * Timing.UNHEARD);
+  private static final long TRUST = Timing.UNHEARD - Clock.drift(2 * Timing.UNHEARD);
 
   private final Member member;
   private final Host host;

@@ -338,7 +338,12 @@ final class PendingAction {
       after = made.writes() ? made.source().toArray() : null;
       if (made.writes() && mayRerun()) {
         rerun =
-            Rerun.of(made.script().text(), made.context(), nowNanos, made.edit().source(), index().schema());
+            Rerun.of(
+                made.script().text(),
+                made.context(),
+                nowNanos,
+                made.edit().source(),
+                index().schema());
         if (rerun != null && fenced != null) {
           rerun = fenced.confined(rerun, made.edit().touched());
         }

@@ -6,9 +6,9 @@ import io.evenkeel.map.ChangeDate;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.wire.Since;
@@ -75,7 +75,7 @@ public final class AgreedClock implements InstantSource {
     long errorNanos(long nowNanos) {
       return TOLERANCE_NANOS
           + (answeredNanos - askedNanos) / 2
-          + Timing.drift(nowNanos - askedNanos);
+          + Clock.drift(nowNanos - askedNanos);
     }
 
     /** 1 if that time is surely ahead of the peer's, -1 if it is surely behind, or else 0. */

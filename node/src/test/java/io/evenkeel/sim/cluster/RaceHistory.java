@@ -258,7 +258,8 @@ final class RaceHistory {
     }
     var gaps = new ArrayList<Gap>();
     for (Attempt delete : deletes) {
-      var ends = listings.stream().filter(delete::precedes).mapToLong(next -> dueNanos[next.number]);
+      var ends =
+          listings.stream().filter(delete::precedes).mapToLong(next -> dueNanos[next.number]);
       gaps.add(new Gap(delete, ends.min().orElse(NEVER)));
     }
     for (Look look : looks) {
@@ -308,7 +309,8 @@ final class RaceHistory {
 
   /**
    * When searches must show what may be a new listing. Promise 1 counts from the acknowledgement,
-   * which an index that lags holds back while it goes on answering. That of a write which it has superseded counts too.
+   * which an index that lags holds back while it goes on answering. That of a write which it has
+   * superseded counts too.
    */
   private long searchableNanos(Attempt listing) {
     long own =

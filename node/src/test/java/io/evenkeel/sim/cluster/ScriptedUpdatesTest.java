@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Scripts through two routers at once, on a simulated cluster. */
 class ScriptedUpdatesTest {
   private static final String CLICK = "POST /ads/_update/1 {'script': 'ctx._source.n += 1'}";
-  private static final String STAMP = "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.seen = ctx._now'}";
+  private static final String STAMP =
+      "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.seen = ctx._now'}";
 
   private BackupScript run;
 
