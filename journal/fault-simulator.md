@@ -221,7 +221,8 @@ On the right product 164 seeds of recoveries passed, and 23 more after bursts of
 The last two workloads were shaped with their bugs in hand. They show that the simulator can reach such states, not that it would have found them unaided.
 
 A draft failed 2 of about 50 seeds on the right product. A search had shown a new listing whose acknowledgement a stalled index held back, and 2 s later that index still answered without it.
-Promise 1 counts from the acknowledgement, so the new run does too. The old run still counts from the first sight.
+Promise 1 counts from the acknowledgement, so all runs do. The old run counted from the first sight until a change of timing made its seed 4 fail so. There the listing's only earlier write was hung up on after 1 ms, and was never shown.
+Counting only from acknowledgements would bind no unanswered write. So one that is surely an edit is due in searches from its first sight, and any other once the cluster rests or a write that it superseded is 2 s old.
 
 ## What a run of replication checks
 

@@ -329,7 +329,12 @@ final class PlayedCluster {
         Proxy.newProxyInstance(
             DocumentClient.class.getClassLoader(),
             new Class<?>[] {DocumentClient.class},
-            (_, method, arguments) -> completedFuture(answer(method.getName(), arguments)));
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "nowNanos" -> 0L;
+                  case "isContested" -> false;
+                  default -> completedFuture(answer(method.getName(), arguments));
+                });
   }
 
   private Object answer(String method, Object[] arguments) {
