@@ -277,6 +277,24 @@ class RacingUpdatesTest {
   }
 
   @Test
+  @KnownBug(value = "line-doubles-the-wait-for-a-503", failsAt = "simulated time")
+  void withNoLeaderAnUpdateInLineIsRefusedAsSoonAsALoneOne() {
+    play(
+        () -> {
+          run.cluster.servers.forEach(ServerProcess::kill);
+          run.send(0, Caller.LOCAL, SET.replace("#", "1"));
+          run.world.runFor(Duration.ofMillis(150));
+          long start = run.world.nowNanos();
+
+          assertThat(run.send(0, Caller.LOCAL, SET.replace("#", "2")).get().status())
+              .isEqualTo(503);
+          assertThat(Duration.ofNanos(run.world.nowNanos() - start))
+              .as("simulated time")
+              .isLessThan(Duration.ofSeconds(6));
+        });
+  }
+
+  @Test
   @KnownBug(value = "racing-updates-are-refused", failsAt = "the items' statuses")
   void bulksThatUpdateOneFieldOfTheSameListingsAreNotRefused() {
     String update = "{'update': {'_id': '%d', 'retry_on_conflict': 50}}\n{'doc': {'n': #}}\n";
