@@ -94,7 +94,7 @@ So the request must say what was meant. **A replay that reads a round which a la
 A round that the asking cluster has noted is its own, whoever gave it up. Rounds with no label end their branch with no return, and are not refused.
 The price is one option in the recovery from old disks. A program that lacks it gets a refusal, and loses nothing.
 
-If A never starts again, or is cut off from the repository for over 90 s, a third cluster sees only B go on. It too must then ask for B's history, [if B's coordinators have other addresses](bugs/copy-supplies-a-third-clusters-restore.md). Otherwise the repository shows a plain restart.
+If A never starts again, or is cut off from the repository for over 90 s, a third cluster sees only B go on. It too must then ask for B's history, [if B's coordinators have other addresses, or its files are copies](bugs/copy-supplies-a-third-clusters-restore.md). Otherwise the repository shows a plain restart.
 
 ## Cost
 

@@ -9,16 +9,31 @@ Kind: wrong answer
 
 **Cause.** In the repository, a copy looks the same as a restart until the original ships again. So the restore [waits for 90 s](../log-timelines.md), and then takes the copy for the original.
 
-**Fix.** A restart keeps the coordinators' addresses, and a copy elsewhere usually has others. So each label now has an empty file with a hash of them.
-Another cluster's replay that would pass to other addresses gets a 409. The existing `include_given_up` says that the copy took the cluster's place. 0.3.0 ignores the file.
+**Fix.** Each label now has an empty file that names its *site*: two things that a restart keeps, and a copy usually does not.
 
-**What is left.** A copy that keeps the coordinators' names, in a network of its own, writes the same bytes as its original would after a crash. The original writes none. So whatever refuses the one refuses every restore across a restart.
+| Part | A copy differs if | How it is known |
+|---|---|---|
+| A hash of the coordinators' addresses | It has others | From `cluster.json` |
+| The disks | It was made file by file, as by `cp -a`, `rsync` or `tar` | No program can set a file's birth time. A server stores that of RocksDB's `IDENTITY` with its notes of a label. If every server that has noted the last label did so under another birth time, the next label has new disks. Otherwise it inherits them. |
+
+Another cluster's replay that would pass to another site gets a 409, which says how it differs. The existing `include_given_up` says that the copy took the cluster's place. 0.3.0 ignores the file.
+
+**What is left, and why no fix exists.** Take a copy on images of whole devices, which keeps the coordinators' names in a network of its own. Compare two runs:
+
+1. The original loses the repository, and the copy starts.
+2. The original crashes, and starts again on the same devices, attached to other machines.
+
+The nodes that start read the same bytes in both, and so write the same. In the first, the original writes nothing. So the repository is the same, and whatever refuses the first refuses a restore across an ordinary restart.
 
 | Other options | Why not |
 |---|---|
-| Record IP addresses, or the servers' machines | In containers both change at a restart, so an ordinary recovery would be refused. |
+| Record IP addresses, the servers' machines, or device numbers | In containers they change at a restart, so an ordinary recovery would be refused. |
+| Record inode numbers | Some network file systems give others at each mount. |
+| List each server's disk in the site | A cluster whose servers were all replaced one by one would pass for a copy at its next restart. |
 | An option that starts a cluster as a copy | Whoever remembers it could as well give the copy its own repository. |
 
-**Test.** `LogBesideACopyTest.itIsRefusedALogFromOtherCoordinatorsUnlessItAsks`. Beside it, `itIsNotGivenTheCopysHistoryWhileTheOriginalCannotShip` has the same addresses, and is expected to fail.
+**Test.** In `LogBesideACopyTest`: `itIsRefusedALogFromOtherCoordinatorsUnlessItAsks`, `soItIsALogFromCopiedFiles`, `copiedFilesAreAnotherSiteForGoodAndTheOriginalKeepsItsOwn` and `serversThatAreCopiedOneAtATimeKeepTheSite`. `RocksDiskTest.aRestartKeepsTheBirthmarkAndACopyOfTheFilesDoesNot`.
+`itIsNotGivenTheCopysHistoryWhileTheOriginalCannotShip` has one site for both, and is expected to fail.
 
-**Cost.** One more empty file for each label. After a move to a standby site, a third cluster needs the option to restore from an earlier snapshot.
+**Cost.** One more empty file for each label, and two more rows in each note. A new label asks the servers twice more.
+After a move to a standby site, or after all the servers' folders were moved or put back as copies, a third cluster needs the option to restore from an earlier snapshot. The cluster's own restores do not.

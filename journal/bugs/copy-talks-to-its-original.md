@@ -35,4 +35,4 @@ On real processes, a cluster rolled from 0.3.0 under writes, with one server tak
 **Test.** `CopiedClusterTest.soDoesOneThatCan`, in which the real first frame decides what the simulator delivers, and `HelloTest`.
 
 **Cost.** Up to 20 bytes for each connection. If all the coordinators are given other addresses, the nodes cannot be restarted one at a time.
-It does not help if either cluster runs 0.3.0, or if the copy keeps the coordinators' names and resolves them to other machines.
+It does not help if either cluster runs 0.3.0, or if the copy [keeps the coordinators' names](copy-with-the-same-names-takes-the-map.md) and resolves them to other machines.

@@ -218,6 +218,13 @@ record BranchWitnesses(
     return notedMillis(label, 1) > 0;
   }
 
+  /** Whether no server that has noted the label has the very disk on which it did. */
+  boolean areCopiedSince(Branch label) {
+    Predicate<Past> original = each -> each.notedMillis() > 0 && !each.copied();
+    Collection<Past> heard = recall(new Witness.AskPast(label.label(), 0, 0), original);
+    return heard.stream().noneMatch(original) && heard.stream().anyMatch(Past::copied);
+  }
+
   private long notedMillis(Branch label, long enoughMillis) {
     return recall(label, 0, 0, enoughMillis).stream().mapToLong(Past::notedMillis).max().orElse(0);
   }
@@ -225,15 +232,18 @@ record BranchWitnesses(
   /** Asks until some server has noted a file as new as that. */
   private Collection<Past> recall(
       Branch label, long fromMillis, long untilMillis, long enoughMillis) {
+    return recall(
+        new Witness.AskPast(label.label(), fromMillis, untilMillis),
+        each -> each.notedMillis() >= enoughMillis);
+  }
+
+  private Collection<Past> recall(Witness.AskPast ask, Predicate<Past> enough) {
     ClusterMap map = map();
     if (map.featureLevel() < Witness.LEVEL) {
       return List.of();
     }
     Map<Integer, Past> heard =
-        gather(
-            map,
-            _ -> new Witness.AskPast(label.label(), fromMillis, untilMillis),
-            some -> some.values().stream().anyMatch(each -> each.notedMillis() >= enoughMillis));
+        gather(map, _ -> ask, some -> some.values().stream().anyMatch(enough));
     if (heard.isEmpty()) {
       throw unanswered();
     }

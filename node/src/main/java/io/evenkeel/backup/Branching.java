@@ -238,10 +238,31 @@ public final class Branching {
   }
 
   private Branch begin(Branch branch) {
+    var site = Sites.Site.of(parts.coordination().coordinators(), disksOf(branch.cluster()));
     witnesses.announce(branch, branch.beganMillis());
-    Sites.store(branch, parts.coordination().coordinators(), archive.blobs());
+    Sites.store(branch, site, archive.blobs());
     branch.store(archive.blobs());
     return branch;
+  }
+
+  /**
+   * As {@link Sites.Site#disks}. They are those of the last label that the servers have noted,
+   * unless they have been copied since. Servers that are all new go by the last label of any.
+   */
+  private String disksOf(long cluster) {
+    List<Branch> labels =
+        Branches.in(archive.blobs()).all().reversed().stream()
+            .filter(label -> label.cluster() == cluster)
+            .toList();
+    Optional<Branch> noted = labels.stream().filter(witnesses::haveNoted).findFirst();
+    if (noted.filter(witnesses::areCopiedSince).isPresent()) {
+      return noted.get().label();
+    }
+    return noted
+        .or(() -> labels.stream().findFirst())
+        .flatMap(Sites.in(archive.blobs())::of)
+        .map(Sites.Site::disks)
+        .orElse(Sites.Site.FIRST_DISKS);
   }
 
   /**

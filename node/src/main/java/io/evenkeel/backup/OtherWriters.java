@@ -93,19 +93,23 @@ record OtherWriters(SnapshotParts parts, Archive archive) {
     for (Branch read : branches.all()) {
       if (lastRounds.containsKey(read) || sequels.stream().anyMatch(read::labels)) {
         // The snapshot may be from before sites were stored.
-        Optional<String> home =
+        Optional<Sites.Site> home =
             Stream.concat(
                     Stream.of(first),
                     branches.ofCluster(read.cluster()).stream()
                         .filter(label -> label.beganMillis() >= first.beganMillis()))
                 .flatMap(label -> sites.of(label).stream())
                 .findFirst();
-        if (sites.of(read).isPresent() && home.isPresent() && !sites.of(read).equals(home)) {
+        Optional<Sites.Site> site = sites.of(read);
+        if (site.isPresent() && home.isPresent() && !site.equals(home)) {
+          boolean sameNames = site.get().coordinators().equals(home.get().coordinators());
           throw new ApiException(
               409,
               Branching.CONFLICT,
-              "from %s the log is that of a copy of the snapshot's cluster, with other coordinators. If that copy took the cluster's place, set [include_given_up], or --given-up in the command. Otherwise name an earlier moment, or let the original reach the repository"
-                  .formatted(Instant.ofEpochMilli(read.beganMillis())));
+              "from %s the log is that of a copy of the snapshot's cluster, %s. If that copy took the cluster's place, as after a move or a return to old disks, set [include_given_up], or --given-up in the command. Otherwise name an earlier moment, or let the original reach the repository"
+                  .formatted(
+                      Instant.ofEpochMilli(read.beganMillis()),
+                      sameNames ? "on copies of its servers' files" : "with other coordinators"));
         }
       }
     }

@@ -12,29 +12,46 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Where each {@link Branch}'s label was begun. A <em>site</em> is a hash of the coordinators'
- * addresses, which a restart keeps, and a copy of the cluster elsewhere usually does not. Each is
- * stored as the name of an empty file, before its label. Releases before level 18 stored none.
+ * Where each {@link Branch}'s label was begun. Each site is stored as the name of an empty file,
+ * before its label. Releases before level 18 stored none.
  */
-public record Sites(Map<String, String> byLabel) {
+public record Sites(Map<String, Site> byLabel) {
+  public static final int LEVEL = 18;
+
   private static final Pattern FILE =
-      Pattern.compile(Branch.FOLDER + "([0-9a-f]{12})\\.([0-9a-f]{16})\\.site");
+      Pattern.compile(Branch.FOLDER + "([0-9a-f]{12})\\.([0-9a-f]{16})\\.([0-9a-f]{12})\\.site");
+
+  /**
+   * What a restart keeps, and a copy of the cluster usually does not.
+   *
+   * @param coordinators a hash of their addresses
+   * @param disks the last label that the servers had noted before all their files were copied
+   */
+  public record Site(String coordinators, String disks) {
+    /** Those of servers that have never been copied. */
+    public static final String FIRST_DISKS = "0".repeat(12);
+
+    public static Site of(List<Address> coordinators, String disks) {
+      return new Site(HexFormat.of().toHexDigits(Hashes.of(coordinators.toString())), disks);
+    }
+  }
 
   public static Sites in(Blobs blobs) {
-    var byLabel = new HashMap<String, String>();
+    var byLabel = new HashMap<String, Site>();
     blobs.list(Branch.FOLDER).keySet().stream()
         .map(FILE::matcher)
         .filter(Matcher::matches)
-        .forEach(parts -> byLabel.put(parts.group(1), parts.group(2)));
+        .forEach(parts -> byLabel.put(parts.group(1), new Site(parts.group(2), parts.group(3))));
     return new Sites(byLabel);
   }
 
-  public static void store(Branch branch, List<Address> coordinators, Blobs blobs) {
-    String site = HexFormat.of().toHexDigits(Hashes.of(coordinators.toString()));
-    blobs.write(Branch.FOLDER + branch.label() + "." + site + ".site", new byte[0]);
+  public static void store(Branch branch, Site site, Blobs blobs) {
+    blobs.write(
+        Branch.FOLDER + String.join(".", branch.label(), site.coordinators, site.disks, "site"),
+        new byte[0]);
   }
 
-  public Optional<String> of(Branch branch) {
+  public Optional<Site> of(Branch branch) {
     return Optional.ofNullable(byLabel.get(branch.label()));
   }
 }

@@ -127,6 +127,14 @@ public interface Disk extends AutoCloseable {
   /** Runs a task that only takes work off the disk's thread, unless the cores are few. */
   default void ifCoresAreSpare(Runnable task) {}
 
+  /**
+   * A number that a restart keeps, and a copy that was made file by file does not. An image of the
+   * whole device keeps it.
+   */
+  default long birthmark() {
+    return 0;
+  }
+
   default StoreFigures figures() {
     return StoreFigures.NONE;
   }

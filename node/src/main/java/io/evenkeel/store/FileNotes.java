@@ -67,6 +67,7 @@ public final class FileNotes {
   public synchronized CompletableFuture<Boolean> note(
       String label, long millis, List<Integer> groups, Ranges ranges) {
     var rows = new HashMap<>(Map.of(IN_USE, 1L, newestOf(label), millis));
+    rows.putAll(Map.of(onSomeDisk(label), 1L, onThisDisk(label), 1L));
     groups.forEach(group -> rows.put(numberOf(label, group, ranges.depth(group)), millis));
     return raise(rows);
   }
@@ -74,6 +75,14 @@ public final class FileNotes {
   /** The newest note under that label, whatever has become of the copies, or 0. */
   public synchronized long newestMillis(String label) {
     return Math.max(millis(label), get(newestOf(label)));
+  }
+
+  /**
+   * Whether its notes under that label were all made on another {@linkplain Disk#birthmark disk}.
+   * Releases before level 18 did not store where.
+   */
+  public synchronized boolean areCopied(String label) {
+    return get(onSomeDisk(label)) > get(onThisDisk(label));
   }
 
   /** Stores that this run has lasted so long. That is durable with the next write to a group. */
@@ -112,6 +121,14 @@ public final class FileNotes {
 
   private static long newestOf(String label) {
     return numberOf("newest/" + label);
+  }
+
+  private static long onSomeDisk(String label) {
+    return numberOf("disk/" + label);
+  }
+
+  private long onThisDisk(String label) {
+    return numberOf("disk/" + label + "/" + store.disk().birthmark());
   }
 
   private static long startOf(long run) {

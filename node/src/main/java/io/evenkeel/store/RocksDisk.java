@@ -55,6 +55,7 @@ public final class RocksDisk implements Disk {
   private final RocksJanitor janitor;
   private final Reserves reserves;
   private final RocksRoom room;
+  private final long birthmark;
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
   private final CompletableFuture<StoreException> reopening = new CompletableFuture<>();
   private final Set<RocksCursor> cursors = ConcurrentHashMap.newKeySet();
@@ -90,6 +91,7 @@ public final class RocksDisk implements Disk {
     writer.add(List::of, true, Duration.ZERO, () -> {});
     try {
       folder.noteManifest(db, mark);
+      birthmark = folder.birthNanos();
     } catch (IOException | RocksDBException e) {
       close();
       throw e;
@@ -146,6 +148,11 @@ public final class RocksDisk implements Disk {
   @Override
   public void screen(UnaryOperator<List<Step>> screen) {
     writer.screen = screen;
+  }
+
+  @Override
+  public long birthmark() {
+    return birthmark;
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -46,6 +48,7 @@ public record RocksFolder(Path path) {
   private static final String FAILED_READ_MARK = "UNREADABLE";
   private static final String UNRESCUED_MARK = "UNRESCUED";
   private static final Pattern DATA_FILE = Pattern.compile("[0-9]+\\.(blob|sst)");
+  private static final String IDENTITY = "IDENTITY";
   static final String CURRENT = "CURRENT";
   private static final Pattern MANIFEST = Pattern.compile("MANIFEST-([0-9]{1,18})\n");
 
@@ -76,6 +79,16 @@ public record RocksFolder(Path path) {
   /** Notes that every file has been read. */
   void forgetFailedRead() throws IOException {
     Files.deleteIfExists(path.resolve(FAILED_READ_MARK));
+  }
+
+  /**
+   * When the file system made a file that RocksDB writes only once. No program can set that time on
+   * a copy. Where none is kept, Java gives the time of the write.
+   */
+  long birthNanos() throws IOException {
+    return Files.readAttributes(path.resolve(IDENTITY), BasicFileAttributes.class)
+        .creationTime()
+        .to(TimeUnit.NANOSECONDS);
   }
 
   public List<Path> files() throws IOException {

@@ -8,30 +8,39 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.net.Clusters;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** A second cluster that is started elsewhere from copies of the disks, while the first runs. */
 class CopiedClusterTest extends RestorableCluster {
   @Test
   void aCopyThatCannotReachItsOriginalLeavesItAloneAndOpens() {
-    assertEachGoesItsOwnWay(false);
+    assertEachGoesItsOwnWay(false, this::settingsAt);
   }
 
   @Test
   void soDoesOneThatCan() {
-    assertEachGoesItsOwnWay(true);
+    assertEachGoesItsOwnWay(true, this::settingsAt);
   }
 
-  private void assertEachGoesItsOwnWay(boolean inReach) {
+  /** Its own addresses stand for the machines to which it resolves the original's names. */
+  @Test
+  @KnownBug(value = "copy-with-the-same-names-takes-the-map", failsAt = "own map")
+  void soDoesOneThatKeepsTheCoordinatorsNames() {
+    assertEachGoesItsOwnWay(true, _ -> rig.cluster);
+  }
+
+  private void assertEachGoesItsOwnWay(boolean inReach, Function<Address, ClusterConfig> stated) {
     List<byte[]> stores = stores();
     ClusterMap kept = rig.leadersMap();
     apply(new Command.SetEntry("owner", null, "original"));
     rig.world.filter(
         (from, to, _) ->
             (!inReach && isOfCopy(from) != isOfCopy(to))
-                || !Clusters.accepts(settingsAt(to), settingsAt(from)));
+                || !Clusters.accepts(stated.apply(to), stated.apply(from)));
 
     Rig copy = coordinatorsOn(stores);
     List<Rig.Follower> copied =

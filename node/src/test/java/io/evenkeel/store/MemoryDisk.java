@@ -36,6 +36,7 @@ public final class MemoryDisk {
   private Duration syncTime = Duration.ofMillis(3);
   private boolean failing;
   private boolean stalled;
+  private long birthmark;
   private @Nullable Mount current;
 
   /** Opens the disk for a new process. Like a real store, it first syncs what it finds. */
@@ -60,7 +61,15 @@ public final class MemoryDisk {
     var backup = new MemoryDisk();
     copy(durable, backup.durable);
     copy(durable, backup.visible);
+    backup.birthmark = birthmark;
     return backup;
+  }
+
+  /** The same, made file by file. */
+  public MemoryDisk copyOfFiles() {
+    MemoryDisk copy = backup();
+    copy.birthmark++;
+    return copy;
   }
 
   /** Makes the disk hold that listing behind its server's back, or else nothing for its id. */
@@ -198,6 +207,11 @@ public final class MemoryDisk {
 
     Mount(Loop loop) {
       this.loop = loop;
+    }
+
+    @Override
+    public long birthmark() {
+      return birthmark;
     }
 
     @Override

@@ -68,6 +68,27 @@ class RocksDiskTest {
     return rows(disk.cursor(table, new byte[] {0}, new byte[] {-1, -1}));
   }
 
+  private static long birthmark(Path store) {
+    try (Disk disk = RocksDisk.open(store)) {
+      sync(disk, List.of(new Disk.Step.Put(RECORDS, new byte[] {1}, new byte[] {2})));
+      return disk.birthmark();
+    }
+  }
+
+  @Test
+  void aRestartKeepsTheBirthmarkAndACopyOfTheFilesDoesNot() throws IOException {
+    long first = birthmark(folder());
+    assertThat(birthmark(folder())).isEqualTo(first);
+    Path renamed = Files.move(folder(), parent.resolve("renamed"));
+    assertThat(birthmark(renamed)).isEqualTo(first);
+
+    Files.createDirectory(folder());
+    for (Path file : new RocksFolder(renamed).files()) {
+      Files.copy(file, folder().resolve(file.getFileName()));
+    }
+    assertThat(birthmark(folder())).isNotEqualTo(first);
+  }
+
   private static Disk.Step randomStep(RandomGenerator random) {
     Disk.Table table = random.nextBoolean() ? RECORDS : Disk.Table.LOG;
     int key = random.nextInt(240);

@@ -7,6 +7,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.NodeRequest;
 import io.evenkeel.snapshot.Branch;
+import io.evenkeel.snapshot.Sites;
 import io.evenkeel.store.FileNotes;
 import io.evenkeel.wire.Since;
 import java.time.Duration;
@@ -72,9 +73,14 @@ public final class Witness {
    *
    * @param notedMillis the time of the newest file that it has ever noted under the label, or 0
    * @param ran whether it ran at some time in the period
+   * @param copied whether it noted the label only on another disk, whose files were copied here
    */
   @Since(LEVEL)
-  public record Past(long notedMillis, boolean ran) {}
+  public record Past(long notedMillis, boolean ran, @Since(Sites.LEVEL) Boolean copied) {
+    public Past {
+      copied = Objects.requireNonNullElse(copied, false);
+    }
+  }
 
   /** How often a server stores that it still runs. */
   private static final Duration PULSE = Duration.ofSeconds(1);
@@ -93,7 +99,8 @@ public final class Witness {
             completedFuture(
                 new Past(
                     notes.newestMillis(ask.label),
-                    notes.ranBetween(ask.fromMillis, ask.untilMillis))));
+                    notes.ranBetween(ask.fromMillis, ask.untilMillis),
+                    notes.areCopied(ask.label))));
     var lived = new HashMap<String, Long>();
     BiFunction<String, Map<Integer, Long>, Testimony> testify =
         (label, byGroup) ->

@@ -20,6 +20,7 @@ import io.evenkeel.snapshot.Log;
 import io.evenkeel.snapshot.Manifest;
 import io.evenkeel.snapshot.Mark;
 import io.evenkeel.snapshot.Sites;
+import io.evenkeel.snapshot.Sites.Site;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
 import io.evenkeel.store.MemoryDisk;
@@ -363,11 +364,83 @@ class LogBesideACopyTest {
   void itIsRefusedALogFromOtherCoordinatorsUnlessItAsks(String host, boolean asks, int status) {
     play(
         run -> {
-          Answer reply = restoreAsAThirdCluster(run, 180, false, host, asks);
+          Answer reply = restoreAsAThirdCluster(run, 180, false, siteOf(host), asks);
 
           assertThat(reply.status()).as("%s", reply).isEqualTo(status);
           assertThat(reply.toString().contains("other coordinators")).isEqualTo(status == 409);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItIsALogFromCopiedFiles(boolean asks) {
+    play(
+        run -> {
+          var copied = new Site(siteOf("original").coordinators(), "1".repeat(12));
+          Answer reply = restoreAsAThirdCluster(run, 180, false, copied, asks);
+
+          assertThat(reply.status()).as("%s", reply).isEqualTo(asks ? 200 : 409);
+          assertThat(reply.toString().contains("copies of its servers' files")).isEqualTo(!asks);
+        });
+  }
+
+  /** The copy is made of the last disks, or of some that know only an earlier label. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiedFilesAreAnotherSiteForGoodAndTheOriginalKeepsItsOwn(boolean older) {
+    play(
+        run -> {
+          run.begin("1s");
+          Site home = lastSite(run);
+          List<Runnable> images = new ArrayList<>();
+          restart(run, () -> images.add(imagesOf(run)));
+          restart(
+              run,
+              () -> {
+                images.add(imagesOf(run));
+                images.get(older ? 0 : 1).run();
+                copyFiles(run.cluster.servers);
+              });
+          Site copys = lastSite(run);
+          assertThat(copys).isNotEqualTo(home);
+
+          restart(run, () -> {});
+          assertThat(lastSite(run)).isEqualTo(copys);
+          restart(run, images.getLast());
+          assertThat(lastSite(run)).isEqualTo(home);
+        });
+  }
+
+  @Test
+  void serversThatAreCopiedOneAtATimeKeepTheSite() {
+    play(
+        run -> {
+          run.begin("1s");
+          Site home = lastSite(run);
+          for (ServerProcess server : run.cluster.servers) {
+            restart(run, () -> copyFiles(List.of(server)));
+            assertThat(lastSite(run)).isEqualTo(home);
+          }
+        });
+  }
+
+  private static void restart(BackupScript run, Runnable meanwhile) {
+    int labels = Branches.in(run.blobs()).all().size();
+    whileStopped(run, meanwhile);
+    run.pass(15);
+    assertThat(Branches.in(run.blobs()).all()).hasSizeGreaterThan(labels);
+  }
+
+  private static void copyFiles(List<ServerProcess> servers) {
+    servers.forEach(server -> server.disk = server.disk.copyOfFiles());
+  }
+
+  private static Site lastSite(BackupScript run) {
+    return Sites.in(run.blobs()).of(Branches.in(run.blobs()).all().getLast()).orElseThrow();
+  }
+
+  private static Site siteOf(String coordinator) {
+    return Site.of(List.of(new Address(coordinator, 1)), Site.FIRST_DISKS);
   }
 
   @Test
@@ -387,16 +460,16 @@ class LogBesideACopyTest {
   }
 
   private static Answer restoreAsAThirdCluster(BackupScript run, int silentSeconds, boolean runs) {
-    return restoreAsAThirdCluster(run, silentSeconds, runs, "original", false);
+    return restoreAsAThirdCluster(run, silentSeconds, runs, siteOf("original"), false);
   }
 
   /**
    * The snapshot and the rounds are made to be another cluster's, so this one is the third.
    *
-   * @param laterHost that of the coordinator under which the later label was begun
+   * @param laterSite where the later label was begun
    */
   private static Answer restoreAsAThirdCluster(
-      BackupScript run, int silentSeconds, boolean runs, String laterHost, boolean takesGivenUp) {
+      BackupScript run, int silentSeconds, boolean runs, Site laterSite, boolean takesGivenUp) {
     run.begin("1m");
     run.pass(60);
     var log = new Log(run.blobs());
@@ -406,14 +479,14 @@ class LogBesideACopyTest {
     Log.Part next = log.read(log.rounds().getLast()).parts().getFirst();
     long now = run.cluster.whole.time.millis();
     var originals = new Branch(1, 0, "0".repeat(12), 1, 0, 0);
-    Sites.store(originals, List.of(new Address("original", 1)), run.blobs());
+    Sites.store(originals, siteOf("original"), run.blobs());
     originals.store(run.blobs());
     IndexId index = giveSnapshotTo(run, originals);
     Function<Log.Part, Log.Round> theirs =
         part -> new Log.Round(List.of(new Log.Part(index, part.definition(), part.stretches())));
     log.append(originals, now - 1, theirs.apply(before));
     Branch later = originals.relabelled(0, now);
-    Sites.store(later, List.of(new Address(laterHost, 1)), run.blobs());
+    Sites.store(later, laterSite, run.blobs());
     later.store(run.blobs());
     log.append(later, now, theirs.apply(afterRestart(before, now)));
 
