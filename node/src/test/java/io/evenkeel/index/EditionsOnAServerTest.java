@@ -165,6 +165,31 @@ class EditionsOnAServerTest {
   }
 
   @Test
+  void entriesWithNothingForAnIndexStaySearchableWhileItsNextEditWaits() {
+    int group = IndexedServer.groupOf("a");
+    Feed feed = server.indexes().feed(Edition.searched(server.info()));
+    byte[] source = "{\"pay\":\"13\"}".getBytes(UTF_8);
+    long indexed = server.position(group);
+    CompletableFuture<Void> freed =
+        stickAfter(() -> feed.reset((group + 1) % IndexedServer.GROUPS));
+    try {
+      for (int edit = 0; edit < 2; edit++) {
+        server.commitNothing(group);
+        server.commitNothing(group);
+        server.write("a", source, 0);
+      }
+
+      assertThat(server.indexes().readyPosition(group)).isEqualTo(indexed + 2);
+      assertThat(feed.reached(group, indexed + 3)).isEqualTo(indexed + 5);
+      assertThat(feed.reached(group, indexed + 5)).isEqualTo(indexed + 5);
+      assertThat(feed.reached(group, indexed - 1)).isEqualTo(indexed - 1);
+      assertThat(feed.reached(group, ServerIndexes.NOT_READY)).isEqualTo(ServerIndexes.NOT_READY);
+    } finally {
+      freed.complete(null);
+    }
+  }
+
+  @Test
   void anEditionThatIsBuiltFarBehindHoldsUpNoWriteAndIsNotSwitchedTo() {
     begin();
     awaitBuild(build -> build.unready() == 0);

@@ -233,6 +233,11 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     commit(group, changes);
   }
 
+  /** Logs an entry that has nothing for the index, and so is kept from its indexer. */
+  synchronized void commitNothing(int group) {
+    index.applied(group, new LogPoint(epoch, ++positions[group]), List.of());
+  }
+
   private synchronized void commit(int group, List<Change> changes) {
     changes.forEach(change -> listings.put(change.after().id(), change.after()));
     positions[group]++;
