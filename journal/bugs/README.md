@@ -17,6 +17,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A held-up write undoes later ones if its alias moves twice](alias-moved-twice-undoes-later-writes.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
+| [One feed's `--id-field` made another lose a listing](another-feeds-id-field-drops-listings.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
 | [One bad bit hid most of a returning server's writes](bad-bit-hides-a-returning-servers-writes.md) | Fixed |
 | [One bad byte cost all three copies of a new dictionary](bad-byte-in-a-new-dictionary.md) | Fixed |
@@ -188,6 +189,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One bad bit on each of three servers took every listing away](three-bad-bytes.md) | Fixed |
 | [Over HTTPS, a write was applied after its client had closed](tls-close-revives-deleted.md) | Fixed |
 | [`DELETE /jobs%20` deleted `jobs`](trailing-space-deletes-an-index.md) | Fixed |
+| [`--same-feed` took its ids from the wrong field, and replaced or doubled listings](unchanged-rows-prove-the-wrong-ids.md) | Fixed |
 | [A router that could not confirm its map denied indexes, and used the one that an alias had left](unconfirmed-map.md) | Fixed |
 | [An index whose deletion was undone by old disks restores without its later writes](undeleted-index-has-a-dead-log.md) | Fixed |
 | [A delete by query that matches nothing makes a running reindex leave out the rest](unrelated-delete-empties-a-reindex.md) | Fixed |
@@ -213,9 +215,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A notice that has every key of the listings loads as one](notice-with-every-key-loads.md) | Open |
 | [An index from before 0.3.0 misses plurals under `jobs` until it is redefined](old-index-misses-plurals.md) | Open |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
-| [Two loads into one index at once can lose the record of one feed](simultaneous-loads-lose-a-record.md) | Open |
-| [A row of totals under an unknown label loads as a listing](totals-under-an-unknown-label-load.md) | Open |
-| [A table with tabs and no quoting loses the quotes around a value](unquoted-table-loses-its-quotes.md) | Open |
 | [While a server is away, edits and deletes change no weight](absent-server-freezes-weights.md) | Fixed |
 | [While a server is away, growth publishes term counts that lack its listings](absent-server-skews-scores.md) | Fixed |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
@@ -334,6 +333,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [In a rolling upgrade, a point in time's second page repeated the first](old-router-repeats-a-filled-page.md) | Fixed |
 | [An old snapshot stood in for a later index of its name](old-snapshot-hides-a-deleted-successor.md) | Fixed |
 | [One odd job turns an XML object into markup in all listings](one-job-turns-objects-into-markup.md) | Fixed |
+| [A first file of one job loaded its contacts, and so did every later file](one-jobs-contacts-stay-the-listings.md) | Fixed |
 | [After a group went on from an older disk, a third of its listings were in no search](orphans-after-rollback.md) | Fixed |
 | [Other searches pushed out the note of a filled first page](other-searches-evict-a-pages-note.md) | Fixed |
 | [One index's outage made another's searches partial](outage-of-another-index.md) | Fixed |
@@ -410,6 +410,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Searches of several indexes were refused as mapped differently when they were not](several-indexes-falsely-refused.md) | Fixed |
 | [A quick return to the newest disks hid the history between](short-return-loses-its-branch.md) | Fixed |
 | [`more_like_this` found nothing through a pattern of fields](similar-jobs-by-field-pattern.md) | Fixed |
+| [Two loads into one index at once can lose the record of one feed](simultaneous-loads-lose-a-record.md) | Fixed |
 | [Adding servers left listings doubled, and deleted ones back, in searches](split-doubles-and-revives-listings.md) | Fixed |
 | [A point in time gave Spring Data's cursor an empty first page](spring-cursor-gets-an-empty-page.md) | Fixed |
 | [A new Java or Lucene left stale terms in the search index](stale-terms-after-a-new-java.md) | Fixed |
@@ -421,6 +422,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A third cluster restored a copy's history while the original ran](third-cluster-reads-a-copys-rounds.md) | Fixed |
 | [A boost of 1e-45 gave the wrong hits](tiny-boost-changes-hits.md) | Fixed |
 | [A workbook's row of totals, or a banner, is stored as a listing](totals-row-loads-as-a-listing.md) | Fixed |
+| [A row of totals under an unknown label loads as a listing](totals-under-an-unknown-label-load.md) | Fixed |
 | [Two machines forgot that their clocks had disagreed](two-clocks-forgotten-in-an-outage.md) | Fixed |
 | [Two running copies of a cluster took each other's log](two-copies-share-a-log.md) | Fixed |
 | [Under `jobs`, typing "men" finds managers and no mentor](typing-men-finds-managers.md) | Fixed |
@@ -428,6 +430,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Formulas that were never calculated are loaded as 0](uncalculated-formulas-load-as-zero.md) | Fixed |
 | [`declare-lost` of a coordinator succeeded although no coordinator ran](unheard-declaration.md) | Fixed |
 | [A log from before there were branches was mixed with a later history](unlabelled-log-mixes-histories.md) | Fixed |
+| [A table with tabs and no quoting loses the quotes around a value](unquoted-table-loses-its-quotes.md) | Fixed |
 | [An untouched match comes after a scroll's total](untouched-match-is-past-the-total.md) | Fixed |
 | [An upgrade made a type-ahead scroll drop listings](upgrade-reorders-a-type-ahead-scroll.md) | Fixed |
 | [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Fixed |
@@ -818,6 +821,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [The placement simulator's leaders raced on one loop](simulated-leaders-share-a-loop.md) | Fixed |
 | [With six neighbours, a sudden load evicted live servers](six-neighbours-see-too-little.md) | Fixed |
 | [A slow clock gives a name to the newer of two indexes](slow-clock-gives-the-name-to-the-new-index.md) | Fixed |
+| [A slow edit made every member refuse searches for an entry that had nothing to index](slow-edit-takes-back-an-empty-entry.md) | Fixed |
 | [After a spell of slow pings, a relay waits for a frozen server](slow-pings-hide-a-frozen-server.md) | Fixed |
 | [An overload of slow searches gave 503s and partial answers](slow-searches-overload-gives-503s.md) | Fixed |
 | [A slow server was counted twice, and then set the credit](slow-server-counted-twice.md) | Fixed |

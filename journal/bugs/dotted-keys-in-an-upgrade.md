@@ -9,10 +9,10 @@ Kind: wrong answer
 
 **Cause.** Servers of 0.3.0 make a value of each dotted key by itself, and leave out what does not fit.
 
-**Fix.** Below level 18 a router refuses a point or a completion that is given in parts, with a 400, as 0.3.0 does.
+**Fix.** Below level 18 a router refuses a point that is given in parts, with a 400, as 0.3.0 does. The first fix also refused completions and fields with `ignore_malformed`. The same tester showed that 0.3.0 takes those, so a running feed would have got 400s.
 
-**Test.** `WritingInAnUpgradeTest.soDoesAValueThatOnlyThisReleasePutsTogetherFromDottedKeys`.
+**Test.** `WritingInAnUpgradeTest.soDoesAPointInDottedKeysButNothingThatTheReleaseBeforeTakes`.
 
 **Cost.** A router parses each listing twice until the level has risen.
 
-**Ranges and nested objects** in dotted keys are still taken, since 0.3.0 takes them and has stored them. A server reads them as its own release does, so each of 0.3.0 keeps that release's fault until it is upgraded.
+**Other values** in dotted keys are still taken, since 0.3.0 takes them and has stored them. A server reads them as its own release does, so each of 0.3.0 keeps that release's fault until it is upgraded.

@@ -48,8 +48,8 @@ public final class Sources {
   }
 
   /**
-   * Throws a 400 if a server of an earlier release may index this valid listing, and would leave
-   * out part of a point or a completion.
+   * Throws a 400 if a server of an earlier release may index this valid listing, and its own
+   * routers would refuse it: one with a point in dotted keys.
    *
    * @param featureLevel the cluster's, which says whether it may have such a server
    */
@@ -62,10 +62,9 @@ public final class Sources {
         "",
         slot -> {
           int dot = slot.path().lastIndexOf('.');
-          boolean isPart =
-              FieldNames.of(slot.key()).contains(".") && !slot.path().endsWith(".input");
+          boolean isPart = FieldNames.of(slot.key()).contains(".");
           Mapped.Leaf field = isPart ? schema.field(slot.path().substring(0, dot)) : null;
-          if (field != null && !(field.type() instanceof FieldType.Range)) {
+          if (field != null && field.type() instanceof FieldType.Geo && !field.ignoreMalformed()) {
             throw ApiException.badRequest(
                 "[%s] can be given as dotted keys only once every node is upgraded"
                     .formatted(field.path()));

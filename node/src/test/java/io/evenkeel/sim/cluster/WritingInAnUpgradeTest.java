@@ -27,14 +27,14 @@ class WritingInAnUpgradeTest {
   }
 
   @Test
-  void soDoesAValueThatOnlyThisReleasePutsTogetherFromDottedKeys() {
+  void soDoesAPointInDottedKeysButNothingThatTheReleaseBeforeTakes() {
     String[] requests = {
       "PUT /a/_doc/1 {'place.lat': 50, 'place.lon': 8}",
-      "PUT /a/_doc/2 {'hint.input': 'nurse', 'hint.weight': 3}",
+      "PUT /a/_doc/2 {'hint.input': 'nurse', 'hint.weight': 3, 'lax.lat': 50, 'lax.lon': 8}",
       "PUT /a/_doc/3 {'place': {'lat': 50, 'lon': 8}, 'hint.input': 'nurse', 'pay.gte': 1, 'x.y': 2}"
     };
 
-    assertThat(statuses(SeededRun::atOldestLevel, requests)).containsExactly(400, 400, 201);
+    assertThat(statuses(SeededRun::atOldestLevel, requests)).containsExactly(400, 201, 201);
     assertThat(statuses(run -> run, requests)).containsOnly(201);
   }
 
@@ -45,7 +45,7 @@ class WritingInAnUpgradeTest {
             run -> {
               run.ok(
                   Caller.LOCAL,
-                  "PUT /a {'mappings': {'properties': {'place': {'type': 'geo_point'}, 'hint': {'type': 'completion'}, 'pay': {'type': 'integer_range'}}}}");
+                  "PUT /a {'mappings': {'properties': {'place': {'type': 'geo_point'}, 'lax': {'type': 'geo_point', 'ignore_malformed': true}, 'hint': {'type': 'completion'}, 'pay': {'type': 'integer_range'}}}}");
               for (String request : requests) {
                 statuses.add(run.send(0, Caller.LOCAL, request).get().status());
               }
