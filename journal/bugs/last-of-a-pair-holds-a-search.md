@@ -11,5 +11,6 @@ Kind: other
 
 **Fix.** In a pair, a member whose index has the edit insists after 50 ms. A leader then waits only for its last promise to end, which is at most 250 ms.
 A follower must still wait 0.5 s, since the leader trusts its last echo for that long. A shorter trust would have busy leaders poll.
+A leader that has not heard its follower apply the edit must [outwait that one's lease](one-of-two-copies-makes-searches-partial.md), which takes 4 to 10 s. So must either member, if the first search comes after the eviction.
 
-**Test.** `TimedCoversTest.oneOfAPairCoversForTheOtherWithoutOutwaitingItsLease`. Open: `soDoesItsFollower`.
+**Test.** `TimedCoversTest.oneOfAPairCoversForTheOtherWithoutOutwaitingItsLease`. Open: `soDoesItsFollower` and `soDoesItsLeaderWheneverTheFollowerFallsSilent`.

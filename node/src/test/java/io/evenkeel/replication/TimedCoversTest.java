@@ -118,7 +118,7 @@ class TimedCoversTest extends CoversTest {
   }
 
   @Test
-  @KnownBug(value = "one-of-two-copies-makes-searches-partial", failsAt = "into the edit")
+  @KnownBug(value = "last-of-a-pair-holds-a-search", failsAt = "into the edit")
   void soDoesItsLeaderWheneverTheFollowerFallsSilent() {
     for (int micros = 0; micros < 8000; micros += 250) {
       rig = newRig();

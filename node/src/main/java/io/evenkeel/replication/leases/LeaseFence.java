@@ -118,6 +118,11 @@ public final class LeaseFence {
     missedASet = false;
   }
 
+  /** Whether the last set that is known to commit was a pair, and one of the two is removed. */
+  public boolean followsAPair() {
+    return removed.size() == 1 && !missedASet && earlierSets.getFirst().size() == 2;
+  }
+
   public boolean holds() {
     if (clock.nowNanos() - forgottenEndNanos < 0) {
       return true;

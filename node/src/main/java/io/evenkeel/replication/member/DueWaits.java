@@ -44,13 +44,15 @@ public final class DueWaits {
     final long position;
     final Reader reader;
     final long sinceNanos;
+    final HoldLimit limit;
 
     /** When this member's index was last seen to lack the position. */
     long lackedNanos;
 
-    Waiter(long position, Reader reader, long nowNanos) {
+    Waiter(long position, Reader reader, HoldLimit limit, long nowNanos) {
       this.position = position;
       this.reader = reader;
+      this.limit = limit;
       sinceNanos = nowNanos;
       lackedNanos = nowNanos;
     }
@@ -82,7 +84,7 @@ public final class DueWaits {
     if (position <= timetable.mayShow()) {
       return ShareGuard.YES;
     }
-    var waiter = new Waiter(position, reader, host.now());
+    var waiter = new Waiter(position, reader, new HoldLimit(member, position), host.now());
     waiters.add(waiter);
     if (!looksSoon) {
       looksSoon = true;
@@ -96,7 +98,7 @@ public final class DueWaits {
     long now = host.now();
     long due = timetable.mayShow();
     end(waiter -> waiter.position <= due, true);
-    end(waiter -> !member.answersFrom(log) || now - waiter.sinceNanos > Timing.LONGEST_HOLD, false);
+    end(waiter -> !member.answersFrom(log) || waiter.limit.isOver(now), false);
     end(
         waiter ->
             waiter.reader == Reader.READ_WITH_OLDER
@@ -163,7 +165,8 @@ public final class DueWaits {
   }
 
   private void insisted(long position, boolean heard, long waitNanos) {
-    cutOff = !heard;
+    // The last of a pair is not cut off: it has only to outwait a lease.
+    cutOff = !heard && !(member.peers().isEmpty() && member.fence.followsAPair());
     if (heard) {
       timetable.learn(new Owed(position, waitNanos));
       insisting = false;

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 final class IndexGoals {
   private record Goal(SearchedShare share, long position) {}
 
-  private record Wait(Goal goal, long sinceNanos, CompletableFuture<Boolean> reached) {}
+  private record Wait(Goal goal, HoldLimit limit, CompletableFuture<Boolean> reached) {}
 
   private final Member member;
   private final Host host;
@@ -37,7 +37,9 @@ final class IndexGoals {
 
   private CompletableFuture<Boolean> add(Goal goal) {
     Wait wait =
-        waits.computeIfAbsent(goal, _ -> new Wait(goal, host.now(), new CompletableFuture<>()));
+        waits.computeIfAbsent(
+            goal,
+            _ -> new Wait(goal, new HoldLimit(member, goal.position), new CompletableFuture<>()));
     judge(wait);
     if (!ticking) {
       tick();
@@ -62,7 +64,7 @@ final class IndexGoals {
     long now = host.now();
     long searchable = wait.goal.share.searchable(member);
     boolean reached = searchable >= wait.goal.position;
-    if (!reached && now - wait.sinceNanos > Timing.LONGEST_HOLD) {
+    if (!reached && wait.limit.isOver(now)) {
       stuckAt = searchable;
     }
     if (reached || searchable == stuckAt || !member.releases().debt().isMet(searchable, now)) {
