@@ -210,6 +210,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [A copy of a cluster that shares its repository can supply a third cluster's restore](copy-supplies-a-third-clusters-restore.md) | Partly fixed |
+| [A copy of a cluster that keeps the coordinators' names takes its original's map](copy-with-the-same-names-takes-the-map.md) | Open |
+| [Pages by `from` in a point in time can repeat listings](filled-first-page-repeats-after-restarts.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not a bug |
 | [A cursor could silently get other weights](k13-cursor-gets-other-weights.md) | Partly fixed |
 | [A notice that has every key of the listings loads as one](notice-with-every-key-loads.md) | Open |
@@ -256,6 +258,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A dump whose ids have a backslash is doubled by its first load after 0.2.0](dump-ids-change-after-upgrade.md) | Fixed |
 | [A database's text dump loses the quotes around a value](dump-loses-its-quotes.md) | Fixed |
 | [Editing a listing's weight made the best completion vanish](edits-drop-completions.md) | Fixed |
+| [A held-up script with `ctx._now` set back a later one's time](equal-script-sets-the-time-back.md) | Fixed |
 | [A low `max_expansions` chose the wrong terms](expansions-came-from-statistics.md) | Fixed |
 | [An early timeout made a router drop listings from later answers](expired-search-corrupts-router.md) | Fixed |
 | [Under an expiry feed, a search came back short and named healthy servers](expiry-empties-a-page.md) | Fixed |
@@ -263,7 +266,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Fixed |
 | [An XML feed's text is garbled with no warning](feed-text-is-garbled-silently.md) | Fixed |
 | [A few servers could confirm a router's old map](few-servers-confirm-an-old-map.md) | Fixed |
-| [Pages by `from` in a point in time can repeat listings](filled-first-page-repeats-after-restarts.md) | Fixed |
 | [A client that kept the first scroll id got one page for ever](first-scroll-id-never-ends.md) | Fixed |
 | [Edits that were folded together took their versions out of order](folded-edits-out-of-order.md) | Fixed |
 | [A moment whose definitions were forgotten got later ones](forgotten-definitions-are-guessed.md) | Fixed |
@@ -642,13 +644,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [A listing with many updates held up every bulk that named it](busy-listing-stalls-a-feed.md) | Partly fixed |
 | [The container files and the unit did not fit their platforms](container-files-miss-their-platforms.md) | Fixed, but never run there |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [A leader whose cores are full lets a busy id's writes back up](full-leader-backs-up-a-busy-id.md) | Open |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Partly fixed |
 | [The last of two members holds a search for over half a second](last-of-a-pair-holds-a-search.md) | Partly fixed |
+| [With no leader, a line adds 4 s to the wait for a 503](line-doubles-the-wait-for-a-503.md) | Open |
 | [Some moments of a repository's outage are refused](moments-among-scanned-writes.md) | Partly fixed |
 | [A write got a 429 because its group's leader changed while it waited](new-leader-refuses-late-writes.md) | Partly fixed |
 | [With two copies, one silent server can make searches partial for seconds](one-of-two-copies-makes-searches-partial.md) | Open |
@@ -657,7 +659,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Racing writes get 429s if each opens a TLS connection to a busy router](racing-puts-on-new-tls-connections.md) | Open |
 | [Updates that race for one field get 429s](racing-updates-are-refused.md) | Partly fixed |
 | [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
-| [An update starves beside another client's writes of its listing](update-starves-beside-a-feed.md) | Partly fixed |
 | [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
 | [A power cut just after a failover stops writes for 10 s more](acknowledged-before-the-epoch-is-recorded.md) | Fixed |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
@@ -669,6 +670,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A bulk got 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Fixed |
 | [A router that once fell behind on a busy id refused all writes to it](busy-id-stays-in-429s.md) | Fixed |
 | [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Fixed |
+| [A listing with many updates held up every bulk that named it](busy-listing-stalls-a-feed.md) | Fixed |
 | [A `_cleanup` or a delete failed a snapshot that was beginning](cleanup-fails-a-new-snapshot.md) | Fixed |
 | [A closed index stayed closed after nearly all its listings were deleted](closed-index-never-reopens.md) | Fixed |
 | [A completion with sub-fields refused weighted inputs](completion-with-sub-fields-refuses-weights.md) | Fixed |
@@ -858,6 +860,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`up --secure` failed once the user `admin` was removed](up-needs-the-first-admin.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |
 | [`up` failed after three minutes because of a stuck word](up-waits-for-a-stuck-word.md) | Fixed |
+| [An update starves beside another client's writes of its listing](update-starves-beside-a-feed.md) | Fixed |
 | [`bin/try-upgrade` counted searches of a stopped router as failures](upgrade-failures-are-the-stopped-router.md) | Fixed |
 | [`verify` stopped checking superseded writes after one lost reply](verify-excuses-after-a-lost-reply.md) | Fixed |
 | [A fault just after a scroll or point in time opened could end it](view-is-lost-as-it-opens.md) | Fixed |

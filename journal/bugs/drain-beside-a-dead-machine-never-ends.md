@@ -9,10 +9,10 @@ Kind: other promise
 
 **Cause.** The coordinators' rule for a drain counts machines that are down.
 
-**Fix.** The router first checks on a confirmed map that enough running machines remain, and names the servers that are down. The coordinators' rule is unchanged, so the check also applies below feature level 16.
+**Fix.** The router first checks on a confirmed map that enough running machines remain, and names the servers that are down. From feature level 18 the coordinators apply the same check, since two drains that were sent at once could both pass the router's.
 
-**Test.** Two cases of `DrainBesideADownServerTest` failed without it.
+**Test.** Three cases of `DrainBesideADownServerTest` failed without it.
 
 **Cost.** Such a drain must wait until the machine is back or another is added.
 
-**Left.** A machine can still die after the check, and two drains sent at once can both pass it. The drain then waits for a server to be added, as health says.
+**Left.** A machine can still die after the check. The drain then waits for a server to be added, as health says.

@@ -1,6 +1,6 @@
 # Pages by `from` in a point in time can repeat listings
 
-Status: fixed
+Status: partly fixed
 Kind: wrong answer
 
 **Found by** a tester, who read [the filling of first pages](spring-cursor-gets-an-empty-page.md). That was never released.
@@ -23,4 +23,5 @@ We first named the keepers in the id, and required two of them. That needs no ha
 
 A point in time now opens with a round to the keepers, once in 10 s on each router, and a search's first later page takes one more.
 
-**Limit.** A keeper that was away still has the token. It is believed if it returns just as all that took the note meanwhile are lost.
+**Open.** A keeper that was away or cut off still has the token. It is believed if all that took the note meanwhile are lost, and the next page goes through another router. Requiring most keepers is the way that refused sound pages.
+`KeepersTest.norIsItTakenForAbsentOnceThatKeeperIsLost` is expected to fail.

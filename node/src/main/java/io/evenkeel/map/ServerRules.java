@@ -5,6 +5,7 @@ import static io.evenkeel.map.Outcome.Reason.INVALID;
 import static io.evenkeel.map.Rejection.unless;
 
 import io.evenkeel.map.ServerInfo.State;
+import java.util.Optional;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,10 @@ final class ServerRules {
         INVALID,
         "draining %s would leave fewer than %d machines; add a server first"
             .formatted(server.name(), needed));
+    Optional<String> lack = Drains.lackOfTakers(draft.whole(), server.id(), groupSize);
+    if (lack.isPresent() && draft.base().featureLevel() >= Drains.CHECKED_LEVEL) {
+      throw new Rejection(INVALID, lack.get());
+    }
     draining.add(server.id());
     draft.put(
         server

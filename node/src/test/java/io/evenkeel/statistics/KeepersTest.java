@@ -17,6 +17,7 @@ import io.evenkeel.runtime.FeatureLevel;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tree.Tree;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -330,6 +331,27 @@ class KeepersTest {
     nodes[0].resume();
 
     assertThat(awaited(other)).isEqualTo(KeptNotes.Outcome.KEY_TAKEN);
+  }
+
+  @Test
+  @KnownBug(value = "filled-first-page-repeats-after-restarts", failsAt = "the other note")
+  void norIsItTakenForAbsentOnceThatKeeperIsLost() {
+    raiseTheLevel();
+    KeptNotes first = newRoutersNotes();
+    long token = awaited(first.token()).orElseThrow();
+    world.runFor(Duration.ofSeconds(3));
+    world.filter((from, to, _) -> from.host().startsWith("router") && !to.equals(nodes[0].self()));
+    CompletableFuture<KeptNotes.Outcome> left = first.rememberUnder(token, "key", 0, NOTE);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(left).isCompletedWithValue(KeptNotes.Outcome.KEPT);
+    world.filter((_, _, _) -> false);
+    nodes[0].crash(false);
+
+    CompletableFuture<KeptNotes.Outcome> other =
+        newRoutersNotes().rememberUnder(token, "key", 0, new byte[] {9});
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(other.join()).as("the other note").isNotEqualTo(KeptNotes.Outcome.KEPT);
   }
 
   private void raiseTheLevel() {

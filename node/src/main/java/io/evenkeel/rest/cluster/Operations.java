@@ -10,6 +10,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
+import io.evenkeel.map.Drains;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.Intent;
 import io.evenkeel.map.LogPosition;
@@ -72,32 +73,15 @@ public final class Operations {
   private RestResponse drain(RestRequest request) {
     int server = server(request.params().require("server"), coordination.latest().join()).id();
     coordination.levelWithout(server, request.permit());
-    requireTakers(server, coordination.latest().join());
+    Optional<String> lack =
+        Drains.lackOfTakers(
+            coordination.latest().join(), server, coordination.cluster().groupSize());
+    if (lack.isPresent()) {
+      throw ApiException.badRequest(lack.get());
+    }
     coordination.apply(new Command.Drain(server), request.permit());
     return RestResponse.ok(
         Json.object().put("acknowledged", true).put("map_version", coordination.map().version()));
-  }
-
-  /** The coordinators' own rule counts machines that are down, though those can take no group. */
-  private void requireTakers(int server, ClusterMap map) {
-    List<ServerInfo> others =
-        map.servers().stream().filter(each -> each.id() != server && stays(each)).toList();
-    long needed = Math.min(machines(others.stream()), coordination.cluster().groupSize());
-    if (stays(map.server(server)) && machines(others.stream().filter(ServerInfo::live)) < needed) {
-      List<String> down =
-          others.stream().filter(each -> !each.live()).map(ServerInfo::name).toList();
-      throw ApiException.badRequest(
-          "draining %s would leave fewer than %d running machines; start %s or add a server first"
-              .formatted(map.server(server).name(), needed, Health.names(down)));
-    }
-  }
-
-  private static boolean stays(ServerInfo server) {
-    return server.state() == ServerInfo.State.UP || server.state() == ServerInfo.State.DOWN;
-  }
-
-  private static long machines(Stream<ServerInfo> servers) {
-    return servers.map(ServerInfo::machine).distinct().count();
   }
 
   private RestResponse declareLost(RestRequest request) {

@@ -2,6 +2,10 @@ package io.evenkeel.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Outcome;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +42,23 @@ class DrainBesideADownServerTest {
           run.ok("POST", DRAIN, "");
 
           assertThat(run.send("POST", "/_evenkeel/drain/server-2", "").status()).isEqualTo(400);
+        });
+  }
+
+  /** Each has passed its router's check. */
+  @Test
+  void norTwoThatReachTheCoordinatorsTogether() {
+    withTheLastDownOf(
+        5,
+        run -> {
+          var outcomes = new ArrayList<Outcome>();
+          for (String name : List.of("server-1", "server-2")) {
+            int id = run.cluster.map().serverNamed(name).id();
+            run.operator.order(new Command.Drain(id), outcomes::add);
+          }
+          run.pass(5);
+
+          assertThat(outcomes).hasSize(2).filteredOn(Outcome.Rejected.class::isInstance).hasSize(1);
         });
   }
 

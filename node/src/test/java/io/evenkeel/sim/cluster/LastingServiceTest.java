@@ -125,6 +125,22 @@ class LastingServiceTest {
   }
 
   @Test
+  @KnownBug(value = "old-index-misses-plurals", failsAt = "the hits with two booleans")
+  void soDoesItComeToTheRestOfTheNewestAnalysis() {
+    withAnOldIndex(
+        run -> {
+          run.ok(Caller.LOCAL, "PUT /old/_doc/2?refresh {'title': 'twice', 'b': [true, true]}");
+          String search =
+              "POST /old/_count {'query': {'script': {'script': 'doc.b.size() == %d'}}}";
+          assertThat(run.ok(Caller.LOCAL, search.formatted(0)).path("count").asInt()).isOne();
+
+          assertThat(run.ok(Caller.LOCAL, search.formatted(2)).path("count").asInt())
+              .as("the hits with two booleans")
+              .isOne();
+        });
+  }
+
+  @Test
   void healthNamesItUntilItIsRedefined() {
     withAnOldIndex(
         run -> {
