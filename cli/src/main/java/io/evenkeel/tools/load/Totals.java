@@ -1,5 +1,6 @@
 package io.evenkeel.tools.load;
 
+import io.evenkeel.runtime.CommandException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Passes a table's rows on, but reports one whose numbers are all sums or means of those above it,
  * whatever its label. A listing can be such a row by chance, as id 3 is under 1 and 2, so it takes
- * further signs. Each row is held back until the next shows whether it ends the listings.
+ * further signs. Each row is held back until the next shows whether it ends the listings. A first
+ * row that sums up those below is known too late to be reported, so the file is refused.
  */
 final class Totals {
   private static final Pattern UNIT = Pattern.compile("^\\p{Sc} ?| ?(\\p{Sc}|%|\\p{L}+)$");
@@ -61,29 +63,41 @@ final class Totals {
     /** Since the last row that was no listing, such as a subtotal. */
     private final List<Sum> group = new ArrayList<>();
 
-    /** Those of the row that is held. */
-    private final List<@Nullable BigDecimal> numbers = new ArrayList<>();
+    private final List<Sum> belowFirst = new ArrayList<>();
+    private List<@Nullable BigDecimal> ofFirst = List.of();
+    private List<@Nullable BigDecimal> ofHeld = List.of();
 
     Sums(DecimalMark mark) {
       this.mark = mark;
     }
 
     void hold(List<String> cells) {
-      numbers.clear();
-      cells.forEach(cell -> numbers.add(cell.length() > Values.SHORT ? null : mark.parse(cell)));
+      ofHeld = new ArrayList<>(cells.size());
+      cells.forEach(cell -> ofHeld.add(cell.length() > Values.SHORT ? null : mark.parse(cell)));
     }
 
     void addHeld() {
-      for (int column = 0; column < numbers.size(); column++) {
-        BigDecimal number = numbers.get(column);
-        if (number != null) {
-          at(all, column).add(number.doubleValue());
-          at(group, column).add(number.doubleValue());
+      List<List<Sum>> sums =
+          ofFirst.isEmpty() ? List.of(all, group) : List.of(all, group, belowFirst);
+      ofFirst = ofFirst.isEmpty() ? ofHeld : ofFirst;
+      for (int column = 0; column < ofHeld.size(); column++) {
+        BigDecimal number = ofHeld.get(column);
+        for (int i = 0; number != null && i < sums.size(); i++) {
+          at(sums.get(i), column).add(number.doubleValue());
         }
       }
     }
 
-    boolean areSummedUp(List<Sum> sums, boolean last, boolean gap) {
+    boolean heldSumsUp(boolean last, boolean gap) {
+      return sumUp(ofHeld, all, last, gap) || sumUp(ofHeld, group, last, gap);
+    }
+
+    boolean firstSumsUp(boolean gap) {
+      return sumUp(ofFirst, belowFirst, true, gap);
+    }
+
+    private static boolean sumUp(
+        List<@Nullable BigDecimal> numbers, List<Sum> sums, boolean atAnEnd, boolean gap) {
       boolean found = false;
       for (int column = 0; column < numbers.size(); column++) {
         Sum sum = at(sums, column);
@@ -92,7 +106,7 @@ final class Totals {
           if (sum.isTotal(number)) {
             found |= sum.nonzero > 1 && sum.signs(number) + (gap ? 2 : 1) >= SIGNS_NEEDED;
           } else if (sum.isMean(number)) {
-            found |= sum.varies && last && gap && sum.signs(number) > 1;
+            found |= sum.varies && atAnEnd && gap && sum.signs(number) > 1;
           } else {
             return false;
           }
@@ -112,10 +126,12 @@ final class Totals {
   private final Consumer<FileRow> sink;
   private final List<Sums> readings = Stream.of(DecimalMark.values()).map(Sums::new).toList();
 
-  /** Two bits a column, which all listings so far have: a value, and one that ends in a digit. */
-  private @Nullable BitSet usual;
-
+  // Two bits a column: that a row has a value there, and one that ends in a digit.
   private BitSet ofHeld = new BitSet();
+  private BitSet ofFirst = new BitSet();
+  private @Nullable BitSet ofAllOthers;
+
+  private long firstLine;
   private FileRow.@Nullable Listing held;
 
   Totals(Consumer<FileRow> sink) {
@@ -141,6 +157,12 @@ final class Totals {
   /** Call it after the last row. */
   void finish() {
     release(true);
+    boolean gap = ofAllOthers != null && !both(ofAllOthers, ofFirst).equals(ofAllOthers);
+    if (readings.stream().anyMatch(sums -> sums.firstSumsUp(gap))) {
+      throw new CommandException(
+          "Line %d sums up the rows below, like a row of totals; remove it from the file, or pass --no-notices if it is a listing."
+              .formatted(firstLine));
+    }
   }
 
   private void release(boolean last) {
@@ -149,24 +171,29 @@ final class Totals {
       return;
     }
     held = null;
-    if (usual != null) {
-      ofHeld.and(usual);
-    }
-    boolean gap = usual != null && !ofHeld.equals(usual);
-    if ((last || gap) && readings.stream().anyMatch(sums -> isTotals(sums, last, gap))) {
+    BitSet usual = both(ofFirst, ofAllOthers);
+    boolean gap = !both(usual, ofHeld).equals(usual);
+    if ((last || gap) && readings.stream().anyMatch(sums -> sums.heldSumsUp(last, gap))) {
       endGroup(
           new FileRow.Unreadable(
               row.line(),
               "it sums up the rows above, like a row of totals; remove it from the file, or pass --no-notices if it is a listing"));
-    } else {
-      usual = ofHeld;
-      readings.forEach(Sums::addHeld);
-      sink.accept(row);
+      return;
     }
+    if (firstLine == 0) {
+      firstLine = row.line();
+      ofFirst = ofHeld;
+    } else {
+      ofAllOthers = both(ofHeld, ofAllOthers);
+    }
+    readings.forEach(Sums::addHeld);
+    sink.accept(row);
   }
 
-  private static boolean isTotals(Sums sums, boolean last, boolean gap) {
-    return sums.areSummedUp(sums.all, last, gap) || sums.areSummedUp(sums.group, last, gap);
+  private static BitSet both(BitSet bits, @Nullable BitSet others) {
+    var both = (BitSet) bits.clone();
+    both.and(others == null ? bits : others);
+    return both;
   }
 
   private void endGroup(FileRow row) {

@@ -83,6 +83,15 @@ class TwoReadingsTest {
   }
 
   @Test
+  void aFirstRowThatSumsUpTheOthersIsAskedAbout() throws IOException {
+    String table = "title,city,pay\nErgebnis,,%d\nCook,York,12\nVet,Hull,30\n";
+
+    assertThatThrownBy(() -> read(table.formatted(42)))
+        .hasMessageContainingAll("Line 2", "--no-notices");
+    assertThat(read(table.formatted(41)).rows()).hasSize(3).allMatch(row -> row.endsWith("}"));
+  }
+
+  @Test
   void theUserMaySayThatASumIsAListing() throws IOException {
     var trusted =
         new Shape(
