@@ -653,7 +653,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [With no leader, a line adds 4 s to the wait for a 503](line-doubles-the-wait-for-a-503.md) | Open |
 | [Some moments of a repository's outage are refused](moments-among-scanned-writes.md) | Partly fixed |
 | [A write got a 429 because its group's leader changed while it waited](new-leader-refuses-late-writes.md) | Partly fixed |
-| [With two copies, one silent server can make searches partial for seconds](one-of-two-copies-makes-searches-partial.md) | Open |
 | [A large write at a stalled router is refused for its client's previous write](own-last-write-refuses-a-large-one.md) | Open |
 | [Paging by score could end in a 404 before its `keep_alive`](point-in-time-outlives-its-counts.md) | Partly fixed |
 | [Racing writes get 429s if each opens a TLS connection to a busy router](racing-puts-on-new-tls-connections.md) | Open |
@@ -761,6 +760,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [After a start on old disks, the newest disks are red too](newest-disks-stay-red.md) | Fixed |
 | [A point in time's next page missed the counts that its first page left](next-page-loses-its-kept-counts.md) | Fixed |
 | [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
+| [With two copies, one silent server can make searches partial for seconds](one-of-two-copies-makes-searches-partial.md) | Fixed |
 | [One bulk item made 63 indexes of one name](one-write-makes-64-indexes.md) | Fixed |
 | [Another user's finished scrolls ended a scroll within its five minutes](others-scrolls-end-a-scroll-in-its-grace.md) | Fixed |
 | [Deletes during an outage left a word at 1.84x on green](outage-leaves-words-above-limit.md) | Fixed |
