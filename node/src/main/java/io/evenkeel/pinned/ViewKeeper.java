@@ -117,7 +117,8 @@ final class ViewKeeper {
       try (PinnedReader copy = PinnedReader.of(store, maps.current().ranges(), group, ask.view())) {
         Pin pin = copy == null ? null : copy.pin();
         if (copy != null && pin != null) {
-          copies.add(new Holding(group, copy.depth(), pin.from(), copy.nextSeqNo(ask.indexId())));
+          copies.add(
+              new Holding(group, copy.depth(), pin.keptFrom(), copy.nextSeqNo(ask.indexId())));
         }
       }
     }

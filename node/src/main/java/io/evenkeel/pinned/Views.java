@@ -116,7 +116,10 @@ public record Views(
         .filter(start -> isHeld(replies, start.ranges(), start::nextOfGroup, 1));
   }
 
-  /** The most that any member has applied, which is all that a search can have shown. */
+  /**
+   * The most that any member has applied, which is all that a search can have shown. The members
+   * may have changed since the start, and one of them must still be able to tell that.
+   */
   private Optional<Checkpoint> seal(OpenView open, Checkpoint start) {
     Map<Integer, ViewOpened> replies = pin(open);
     long[] next = start.nextSeqNos().clone();
@@ -125,7 +128,7 @@ public record Views(
         start.ranges(),
         (group, copy) -> next[group] = Math.max(next[group], copy.nextSeqNo()));
     return Optional.of(new Checkpoint(start.founded(), next))
-        .filter(_ -> isHeld(replies, start.ranges(), _ -> Long.MAX_VALUE, 1));
+        .filter(_ -> isHeld(replies, start.ranges(), start::nextOfGroup, 1));
   }
 
   /**

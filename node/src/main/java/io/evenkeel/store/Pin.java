@@ -29,7 +29,12 @@ public record Pin(long view, long indexId, Span span, long from, boolean fetched
 
   /** Whether the copy has every replaced version that the span needs. */
   public boolean covers(Span wanted) {
-    return wanted.end <= span.end && wanted.start >= (fetched ? Math.min(from, span.start) : from);
+    return wanted.end <= span.end && wanted.start >= keptFrom();
+  }
+
+  /** As {@link #from}, counting what it has fetched. */
+  public long keptFrom() {
+    return fetched ? Math.min(from, span.start) : from;
   }
 
   public boolean isWhole() {
