@@ -658,6 +658,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Racing writes get 429s if each opens a TLS connection to a busy router](racing-puts-on-new-tls-connections.md) | Open |
 | [Updates that race for one field get 429s](racing-updates-are-refused.md) | Partly fixed |
 | [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
+| [With two copies, overlapping restarts can end a point in time](view-stays-with-a-replaced-member.md) | Partly fixed |
 | [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
 | [A power cut just after a failover stops writes for 10 s more](acknowledged-before-the-epoch-is-recorded.md) | Fixed |
 | [The high-level client threw on an applied write](applied-write-throws.md) | Fixed |
