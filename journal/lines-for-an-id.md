@@ -17,11 +17,11 @@
 
 - **That plain writes need not wait.** A feed then passes every update. But one that waits can be passed itself, so it needs a place too. So does one that waits behind its router's last write.
 - **That a part can wait as a whole.** Counters that share a part may have come before and after another router's `PUT`. A part is now logged as far as its first write that must wait.
-- **That a router sends an id's writes in the order of arrival.** Counters read side by side, so a later one can be at the leader, waiting for a `PUT` that waits for an earlier one behind it. Letting it go refused 6 of 274 writes, all `PUT`s. It now gets a conflict, and starts again in its turn. So must equal updates, or a third of a feed's writes beside them were refused.
+- **That a router sends an id's writes in the order of arrival.** Counters read side by side, so a later one can be at the leader, waiting for a `PUT` that waits for an earlier one behind it. Letting it go refused 6 of 274 writes, all `PUT`s. It now steps back, and starts again in its turn. So must equal updates, or a third of a feed's writes beside them were refused.
 - **That a write with an external version needs no place, since it is never late.** It makes others late. A tester had 60 to 78% of the updates beside such a feed refused.
 - **That a logged write needs no message to end its reservation.** In the simulator a reservation can come after its write, and the line then stood for a second.
 - **That bulks can wait for each other.** Each holds some while it waits for others, and two leaders can put two close requests in opposite orders. Eight clients' bulks of ten updates then took 2.0 s at the median against 0.3, and 35% of their items were refused against 29%. With no places at all, a feed starved them. So they have places, and only other bulks' updates pass those.
-- **That a bulk's plain write is passed while it is being checked.** Giving it a place before that changed nothing: 21 of 68 were refused, against 25 of 73.
+- **That an early place is enough for a bulk's plain write.** Alone it changed nothing: 21 of 68 were refused, against 25 of 73. An update that already has its turn [must also step back](bugs/updates-pass-a-feed.md).
 - **That lines stay short.** [One did not](bugs/busy-listing-stalls-a-feed.md), and held up every bulk that named its id.
 - **That a leader ticks often enough to end a turn.** A group with nothing under way is ticked once a second, so a turn of 1 s took 2. A waiting part now makes it busy.
 

@@ -5,7 +5,7 @@ Kind: wrong answer
 
 **Found by** a tester who paused one server for 3 s. `be0724e9` has it too.
 
-**How it showed.** `views += 1; last_seen = ctx._now` was sent for one id through two routers, 1 s apart. Both got a 200, and in 10 of 48 listings `last_seen` ended 950 ms before the later request was sent.
+**How it showed.** `views += 1; last_seen = ctx._now` was sent for one id through two routers, 1 s apart. Both got a 200, and in 10 of 48 listings `last_seen` ended 950 ms before the later request was sent. With no fault and 12 clients, gets saw it go back by up to 746 ms.
 
 **Cause.** Equal scripts may pass each other. The leader ran the earlier one again on the later one's result, with the `ctx._now` of its first run.
 

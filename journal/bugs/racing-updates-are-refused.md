@@ -12,7 +12,7 @@ Kind: other
 **Fix.** A request [reserves its place](../lines-for-an-id.md) in its router and at its leader before it reads, and later writes of the id wait for it. Nothing more is dropped, and the judge is unchanged.
 
 **What is left.** The updates of two bulks do not wait for each other, so bulks that race for one field still get 429s. So does an update that is held up for over 10 ms before it takes its place, or whose bounds are wider than that, as on a router that is short of CPU.
-A line serves a few dozen turns a second. Beside 100 `PUT`s a second of its id, 461 of a counter's 560 increments were refused. Beside 40 updates a second, a tenth of a bulk feed's writes of that id were, which had starved the updates before.
+A line serves a few dozen turns a second. Beside 100 `PUT`s a second of its id, 461 of a counter's 560 increments were refused. [A feed's writes](updates-pass-a-feed.md) have their own page.
 
 **Test.** `RacingUpdatesTest`. Open: its `bulksThatUpdateOneFieldOfTheSameListingsAreNotRefused`, and `NeedlessRefusalsTest.anUpdateGoesBeforeALaterOneOfItsField`.
 

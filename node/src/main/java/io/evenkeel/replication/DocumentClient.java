@@ -47,7 +47,7 @@ public interface DocumentClient {
     return 0;
   }
 
-  /** Whether updates are likely to race with a plain write of that id. Any thread may ask. */
+  /** Whether updates and other writes are likely to race for that id. Any thread may ask. */
   default boolean isContested(long indexId, String id) {
     return false;
   }

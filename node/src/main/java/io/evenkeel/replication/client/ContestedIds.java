@@ -5,9 +5,9 @@ import io.evenkeel.runtime.Clock;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The ids that a router has lately updated, or had a late write of. Only their plain writes take
- * places in line before they are checked, so that a load pays for none. It is a table of hashes,
- * and can be wrong either way. Any thread may use it.
+ * The ids that a router has lately updated, or had a late write of. Only for those do plain writes
+ * and bulks' counters take places in line from the start, so that a load pays for none. It is a
+ * table of hashes, and can be wrong either way. Any thread may use it.
  */
 final class ContestedIds {
   private static final int SLOTS = 4096;

@@ -367,8 +367,10 @@ final class Writer {
         family = job.family();
       } else if (job.family() != Reservation.ADDING) {
         family = Reservation.IN_BULK;
+      } else if (documents.isContested(index.id(), id)) {
+        family = Reservation.ADDING;
       } else {
-        continue; // A bulk's counters pass each other at their leaders.
+        continue; // Counters pass each other at their leaders.
       }
       reserved.put(job, new Reservation(index.id(), id, arrival.request(), family));
     }

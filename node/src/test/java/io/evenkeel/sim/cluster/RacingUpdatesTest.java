@@ -230,6 +230,22 @@ class RacingUpdatesTest {
         });
   }
 
+  @Test
+  void norAreItsCountersOnceTheirIdsAreKnownToBeContested() {
+    String feed = bulkOf("{'index': {'_id': '%d'}}\n{'n': 1}\n", 2);
+    String clicks = bulkOf("{'update': {'_id': '%d'}}\n{'script': 'ctx._source.n += 1'}\n", 2);
+    play(
+        () -> {
+          for (int router = 0; router < 3; router++) {
+            var _ = run.send(router, Caller.LOCAL, CLICK).get();
+            var _ = run.send(router, Caller.LOCAL, CLICK.replace("/1", "/2")).get();
+          }
+          var random = new Random(1);
+
+          assertAcknowledged(race(Caller.LOCAL, () -> random.nextBoolean() ? feed : clicks));
+        });
+  }
+
   private static String bulkOf(String item, int ids) {
     return IntStream.rangeClosed(1, ids)
         .mapToObj(item::formatted)
