@@ -43,6 +43,9 @@ public record Rerun(
   private static final int MOST_SCRIPT_CHARS = 2 << 10;
   private static final int MOST_FIELDS = 64;
 
+  /** A date's format takes this only if it takes every smaller count of (milli)seconds. */
+  private static final long LATEST_EPOCH_TIME = 9_999_999_999_999L;
+
   /** What any run counts as, in bytes of listings read. */
   private static final int LEAST_COST = 2 << 10;
 
@@ -85,7 +88,10 @@ public record Rerun(
         && found.size() < MOST_FIELDS) {
       switch (field.type()) {
         case FieldType.Numeric type -> found.put(slot.path(), greatest(type));
-        case FieldType.Date _ -> found.put(slot.path(), 0.0);
+        // Under a pattern such as yyyyMMdd, the next number may be no date.
+        case FieldType.Date type
+            when !slot.value().isNumber() || type.format().accepts("" + LATEST_EPOCH_TIME) ->
+            found.put(slot.path(), 0.0);
         default -> {}
       }
     }
@@ -192,14 +198,25 @@ public record Rerun(
     }
     return value.equals(checked)
         || value.equals(old)
-        || (isTime(checked, nowMillis) && isTime(value, millis))
+        || (greatest == 0 && hasMovedWithTheClock(value, checked, millis - nowMillis))
         || (value.isNumber()
             && checked.isNumber()
             && value.isIntegralNumber() == checked.isIntegralNumber()
             && Math.abs(value.doubleValue()) < greatest);
   }
 
-  private static boolean isTime(JsonNode value, long millis) {
-    return value.isLong() && value.longValue() == millis;
+  /** As a date does that is made from {@code ctx._now}, in milliseconds or in seconds. */
+  private static boolean hasMovedWithTheClock(JsonNode value, JsonNode checked, long millis) {
+    if (!isEpochTime(value) || !isEpochTime(checked)) {
+      return false;
+    }
+    long moved = value.longValue() - checked.longValue();
+    return moved >= 0 && moved <= millis;
+  }
+
+  private static boolean isEpochTime(JsonNode value) {
+    return (value.isInt() || value.isLong())
+        && value.longValue() > 0
+        && value.longValue() <= LATEST_EPOCH_TIME;
   }
 }

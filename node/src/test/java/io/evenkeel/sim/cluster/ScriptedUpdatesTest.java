@@ -23,6 +23,8 @@ class ScriptedUpdatesTest {
   private static final String CLICK = "POST /ads/_update/1 {'script': 'ctx._source.n += 1'}";
   private static final String STAMP =
       "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.seen = ctx._now'}";
+  private static final String EXPIRY =
+      "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.seen = ctx._now + 86400000'}";
 
   private BackupScript run;
 
@@ -79,7 +81,7 @@ class ScriptedUpdatesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {CLICK, STAMP})
+  @ValueSource(strings = {CLICK, STAMP, EXPIRY})
   void aBusyCounterTakesNoTurnForEachConflict(String click) {
     play(
         () -> {
