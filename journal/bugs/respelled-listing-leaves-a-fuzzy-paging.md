@@ -9,8 +9,8 @@ Kind: wrong answer
 
 **Cause.** The word's terms are fixed at the first page, so that pages keep their order. The edited listing had none of those.
 
-**Fix.** On pages, a fuzzy or prefix word that had fewer terms than its limit also matches any other that fits, with no score. So the scores are those of before, also beside a router of 0.3.0. A word that is at its limit stands for just those terms, as the manual says.
+**Fix.** On pages, a fuzzy or prefix word that had fewer terms than its limit also matches any other that fits, with no score. So the scores are those of before, also beside a router of 0.3.0. A word that is at its limit stands for just those terms, as the manual says. Each synonym has its own limit, which a second tester found that the first fix missed.
 
-**Test.** `PointsInTimeTest.aListingStaysIfItIsRespelledWithinAWordsLimit`.
+**Test.** `PointsInTimeTest.aListingStaysIfItIsRespelledWithinAWordsLimit` and `soItDoesIfOnlyASynonymOfTheWordIsAtItsLimit`.
 
 **Cost.** Such a page looks for the word's terms, as one with the default limit does.

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
@@ -67,6 +68,15 @@ record Spellings(List<List<List<Word>>> byStart, boolean completed) {
       byStem.computeIfAbsent(stem, _ -> new ArrayList<>(stem.words)).add(way.getLast());
     }
     return byStem.values();
+  }
+
+  /** Those whose last word passes the test. */
+  Spellings endingIn(Predicate<String> words) {
+    return new Spellings(
+        Lists.map(
+            byStart,
+            ways -> ways.stream().filter(way -> words.test(way.getLast().text())).toList()),
+        completed);
   }
 
   /** Replaces each spelling with one for each completion of its last word. */

@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -138,10 +140,12 @@ class TextLeaves {
     if (limited.containsValue(null)) {
       return anyPhrase(spellings, true);
     }
+    Function<String, List<String>> terms = last -> requireNonNull(limited.get(last));
+    Predicate<String> hasRoom = last -> terms.apply(last).size() < fuzziness.mostTerms();
     return withLaterTerms(
-        anyPhrase(spellings.completedBy(last -> requireNonNull(limited.get(last))), false),
-        limited.values().stream().mapToInt(terms -> requireNonNull(terms).size()).max().orElse(0),
-        () -> anyPhrase(spellings, true));
+        anyPhrase(spellings.completedBy(terms), false),
+        limited.keySet().stream().mapToInt(last -> terms.apply(last).size()).min().orElse(0),
+        () -> anyPhrase(spellings.endingIn(hasRoom), true));
   }
 
   private Node anyPhrase(Spellings spellings, boolean prefix) {

@@ -441,6 +441,27 @@ class PointsInTimeTest {
   }
 
   @Test
+  void soItDoesIfOnlyASynonymOfTheWordIsAtItsLimit() {
+    play(
+        () -> {
+          ok(
+              "PUT /wide {'settings': {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['rn, registered nurse']}}, 'analyzer': {'wide': {'tokenizer': 'standard', 'filter': ['same']}}}}, 'mappings': {'properties': {'title': {'type': 'text', 'analyzer': 'standard', 'search_analyzer': 'wide'}}}}");
+          ok("PUT /wide/_doc/other {'title': 'nursea nurseb'}");
+          for (String id : List.of("1", "2", "3")) {
+            ok("PUT /wide/_doc/%s?refresh {'title': 'night rn'}".formatted(id));
+          }
+          JsonNode first =
+              ok(
+                  "POST /wide/_search?scroll=1m {'query': {'match_phrase_prefix': {'title': {'query': 'night rn', 'max_expansions': 2}}}, 'sort': ['_id'], 'size': 1}");
+          ok("PUT /wide/_doc/2?refresh {'title': 'night registered nursez'}");
+          ok("PUT /wide/_doc/3?refresh {'title': 'night rns'}");
+
+          assertThat(ids(ok("POST /_search/scroll {'scroll_id': " + first.get("_scroll_id") + "}")))
+              .containsExactly("3");
+        });
+  }
+
+  @Test
   void itEndsOnlyWhenItIsDeletedOrLeftUnused() {
     play(
         () -> {
