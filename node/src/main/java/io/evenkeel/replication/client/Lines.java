@@ -9,11 +9,13 @@ import io.evenkeel.replication.WriteOp;
 import io.evenkeel.runtime.Arrived;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.store.ListingId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -101,7 +103,22 @@ final class Lines {
         calls.add(enterToRead(reservation));
       }
     }
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new));
+    var turn = CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new));
+    return calls.isEmpty() || reservations.size() == 1
+        ? turn
+        : turn.thenRun(() -> limitTurn(reservations));
+  }
+
+  /** A bulk that waits for one group must not hold up its ids in the others. */
+  private void limitTurn(List<Reservation> reservations) {
+    List<Ticket> tickets = reservations.stream().map(this::find).filter(Objects::nonNull).toList();
+    loop.schedule(
+        Duration.ofNanos(Timing.LONGEST_TURN),
+        () ->
+            tickets.stream()
+                .filter(ticket -> ticket.equals(find(ticket.reservation)))
+                .toList()
+                .forEach(ticket -> leave(ticket.reservation)));
   }
 
   private CompletableFuture<?> enterToRead(Reservation reservation) {
@@ -208,9 +225,13 @@ final class Lines {
 
   /** Such a request has had its turn already. */
   private boolean hasRead(Reservation reservation) {
-    Line line = byId.get(reservation.listing());
-    Ticket ticket = line == null ? null : line.byRequest.get(reservation.request());
+    Ticket ticket = find(reservation);
     return ticket != null && ticket.reads;
+  }
+
+  private @Nullable Ticket find(Reservation reservation) {
+    Line line = byId.get(reservation.listing());
+    return line == null ? null : line.byRequest.get(reservation.request());
   }
 
   private static void callNext(Line line) {

@@ -185,6 +185,28 @@ class RacingUpdatesTest {
         });
   }
 
+  @Test
+  void aBulkThatWaitsForOneIdHoldsUpItsOthersOnlyForATurn() {
+    String update = "{'update': {'_id': '%d'}}\n{'doc': {'code': 'new'}}\n";
+    play(
+        () -> {
+          run.world.filter(
+              (_, _, message) ->
+                  message instanceof WriteAttempt attempt
+                      && attempt.parts().stream()
+                          .flatMap(part -> part.ops().stream())
+                          .anyMatch(op -> op.id().equals("2")));
+          run.send(0, Caller.LOCAL, bulkOf(update, 2));
+          run.world.runFor(Duration.ofMillis(100));
+          long start = run.world.nowNanos();
+          run.ok(Caller.LOCAL, CLICK);
+
+          assertThat(Duration.ofNanos(run.world.nowNanos() - start))
+              .as("simulated time")
+              .isLessThan(Duration.ofMillis(1500));
+        });
+  }
+
   private List<String> slowBulkBesideAClick() {
     run.world.filter((_, _, message) -> bringsAnUpdate(message));
     run.send(0, Caller.LOCAL, "POST /ads/_update/2 {'script': 'ctx._source.n += 1'}");
