@@ -11,10 +11,12 @@ import io.evenkeel.schema.json.SourceWalker;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Since;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,10 @@ public record Rerun(
 
   /** A date's format takes this only if it takes every smaller count of (milli)seconds. */
   private static final long LATEST_EPOCH_TIME = 9_999_999_999_999L;
+
+  /** It has one shape, so that a format which takes one such text takes the other. */
+  private static final Pattern INSTANT =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d\\.\\d{3}Z");
 
   /** What any run counts as, in bytes of listings read. */
   private static final int LEAST_COST = 2 << 10;
@@ -205,13 +211,19 @@ public record Rerun(
             && Math.abs(value.doubleValue()) < greatest);
   }
 
-  /** As a date does that is made from {@code ctx._now}, in milliseconds or in seconds. */
+  /** As a date does that is made from {@code ctx._now}, as a count or as an instant's text. */
   private static boolean hasMovedWithTheClock(JsonNode value, JsonNode checked, long millis) {
-    if (!isEpochTime(value) || !isEpochTime(checked)) {
-      return false;
+    long moved = -1;
+    if (isEpochTime(value) && isEpochTime(checked)) {
+      moved = value.longValue() - checked.longValue();
+    } else if (isInstant(value) && isInstant(checked)) {
+      moved = Instant.parse(checked.textValue()).until(Instant.parse(value.textValue())).toMillis();
     }
-    long moved = value.longValue() - checked.longValue();
     return moved >= 0 && moved <= millis;
+  }
+
+  private static boolean isInstant(JsonNode value) {
+    return value.isTextual() && INSTANT.matcher(value.textValue()).matches();
   }
 
   private static boolean isEpochTime(JsonNode value) {

@@ -25,6 +25,8 @@ class ScriptedUpdatesTest {
       "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.seen = ctx._now'}";
   private static final String EXPIRY =
       "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.seen = ctx._now + 86400000'}";
+  private static final String AS_TEXT =
+      "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.seen = Instant.ofEpochMilli(ctx._now).toString()'}";
 
   private BackupScript run;
 
@@ -81,7 +83,7 @@ class ScriptedUpdatesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {CLICK, STAMP, EXPIRY})
+  @ValueSource(strings = {CLICK, STAMP, EXPIRY, AS_TEXT})
   void aBusyCounterTakesNoTurnForEachConflict(String click) {
     play(
         () -> {
