@@ -63,5 +63,7 @@ The model's 30M terms went through the same classes in one process, once, on bus
 
 **The price.** Keepers have room for two versions of that size, where they kept about 29. So a cursor by score on such an index lasts for ten to twenty minutes of writes, unless its router still has the version.
 
-**The checker** allowed 35% for a word in under 1,000 listings. It now allows Evenkeel 10% from 100,000 listings, and passed all of 9,780 answers on 150,000 and all of 5,997 on 300,000, with seed 1006 and under writes. The search that showed the bug needs 2.4M listings, and was not run again.
+**The checker** allowed 35% for a word in under 1,000 listings. It now allows Evenkeel 10% from 100,000 listings, and passed all of 9,780 answers on 150,000 and all of 5,997 on 300,000, with seed 1006 and under writes.
+On [2.4M listings with seed 1006](cost-of-the-fixes-in-0.4.0.md#the-main-job), it passed all 1,400 answers of `1c68b011` that it checked exactly. We also sent the `multi_match` that showed the bug, without its bound on the date, three times each to that commit and to 0.3.0.
+The listing with `stibratet` in its title came first each time, with the 15.37 of exact BM25. The search with its date bound and the step of `bench` that sampled it were not repeated as they were, and the counts in `explain` were not compared at that size.
 The 35% stays for OpenSearch, which counts by shard. It stays for smaller corpora too, since the checker goes by the counts as they were loaded.
