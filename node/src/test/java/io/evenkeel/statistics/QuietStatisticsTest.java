@@ -179,6 +179,6 @@ class QuietStatisticsTest {
         index,
         _ -> true,
         node,
-        folder);
+        folder.resolve("index"));
   }
 }

@@ -127,7 +127,7 @@ final class WideSearches {
         WideSearches::read,
         _ -> true,
         node,
-        Path.of("/dev/null"));
+        Path.of("/dev/null/index")); // No file can be beside it, to pass from one run to another.
 
     ShareServer.serve(
         run.self().server(),
