@@ -77,6 +77,8 @@ final class Neighbour {
 
   private final ArrayDeque<Grant> awaitingMap = new ArrayDeque<>();
   private @Nullable LeaseRequest theirRequest;
+  private long formerPatienceNanos;
+  private long patienceFellNanos;
   private @Nullable LeaseRequest lastGranted;
   private @Nullable Long clockNanos;
   private long readAtNanos;
@@ -96,9 +98,17 @@ final class Neighbour {
     return lastGranted != null;
   }
 
-  /** Its patience when it was last heard, which it adds to the lease that it asks for. */
-  long patienceNanos() {
-    return theirRequest == null || hungUp ? 0 : theirRequest.pairNanos() - Timing.PAIR_LEASE;
+  /**
+   * Its patience when it was last heard, which it adds to the lease that it asks for. A fall counts
+   * only once it has had a majority's head start to act on that itself.
+   */
+  long patienceNanos(long nowNanos) {
+    if (theirRequest == null || hungUp) {
+      return 0;
+    }
+    long stated = theirRequest.pairNanos() - Timing.PAIR_LEASE;
+    boolean justFell = nowNanos - patienceFellNanos < Timing.MINORITY_SILENCE - Timing.SILENCE;
+    return justFell ? Math.max(stated, formerPatienceNanos) : stated;
   }
 
   /** A time that its clock has passed, if it has been heard. */
@@ -136,6 +146,10 @@ final class Neighbour {
 
   void heard(Heartbeat beat, long arrivedNanos, long nowNanos) {
     if (theirRequest == null || beat.asked().nanos() - theirRequest.nanos() >= 0) {
+      if (theirRequest != null && beat.asked().pairNanos() < theirRequest.pairNanos()) {
+        formerPatienceNanos = patienceNanos(nowNanos);
+        patienceFellNanos = nowNanos;
+      }
       theirRequest = beat.asked();
       receivedNanos = nowNanos;
       readClock(beat.asked().nanos(), arrivedNanos);

@@ -347,7 +347,9 @@ public final class Neighbours {
   /** By how much the peer is more patient than this server, if at all. */
   public long greaterPatienceNanos(Replica replica) {
     Neighbour peer = peers.get(replica);
-    return peer == null ? 0 : Math.max(0, peer.patienceNanos() - patience.extraNanos(peer));
+    return peer == null
+        ? 0
+        : Math.max(0, peer.patienceNanos(clock.nowNanos()) - patience.extraNanos(peer));
   }
 
   public Health health(Replica replica) {
