@@ -646,6 +646,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [The container files and the unit did not fit their platforms](container-files-miss-their-platforms.md) | Fixed, but never run there |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
+| [On full cores, writes are slower than in 0.3.0, and a busy listing's updates are refused](full-cores-refuse-a-busy-listings-updates.md) | Open |
 | [A leader whose cores are full lets a busy id's writes back up](full-leader-backs-up-a-busy-id.md) | Open |
 | [Routers that ran out of memory on 288 servers: not repeated on one machine](k19-overload-on-small-routers.md) | Not shown |
 | [Growth on full cores stalls writes](k20-growth-stalls-writes.md) | Partly fixed |
@@ -658,6 +659,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Racing writes get 429s if each opens a TLS connection to a busy router](racing-puts-on-new-tls-connections.md) | Open |
 | [Updates that race for one field get 429s](racing-updates-are-refused.md) | Partly fixed |
 | [A group's last member answers no search if most coordinators restarted as the others died](survivor-waits-after-coordinators-restart.md) | Open |
+| [Updates pass a feed's writes, which get 429s](updates-pass-a-feed.md) | Partly fixed |
 | [With two copies, overlapping restarts can end a point in time](view-stays-with-a-replaced-member.md) | Partly fixed |
 | [After a whole restart under load, most searches fail for a minute](whole-restart-under-load.md) | Open |
 | [A power cut just after a failover stops writes for 10 s more](acknowledged-before-the-epoch-is-recorded.md) | Fixed |
@@ -668,6 +670,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`bench` used connections as the router closed them](bench-meets-closed-connections.md) | Fixed |
 | [A bulk deleted a listing, and was refused when it put it back](bulk-is-refused-by-its-own-delete.md) | Fixed |
 | [A bulk got 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Fixed |
+| [A bulk that waited for a lost group held up updates in healthy ones](bulk-stalls-healthy-groups.md) | Fixed |
 | [A router that once fell behind on a busy id refused all writes to it](busy-id-stays-in-429s.md) | Fixed |
 | [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Fixed |
 | [A listing with many updates held up every bulk that named it](busy-listing-stalls-a-feed.md) | Fixed |
@@ -855,6 +858,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [When two servers failed under a feed, a search with facets was a 503 and named none](unconfirmed-hits-refuse-the-search.md) | Fixed |
 | [An idle cluster refused most of a bulk of uneven edits](uneven-edits-are-refused.md) | Fixed |
 | [A stop during a fold made the next start take minutes](unfinished-fold-slows-a-start.md) | Fixed |
+| [A server that nobody heard could evict both other members](unheard-server-evicts-both-others.md) | Fixed |
 | [Under a unit's memory limit, a server's heap could grow past the whole limit](unit-limit-does-not-size-the-heap.md) | Fixed |
 | [A test of unread responses raced its own cutoff](unread-response-test-races-its-cutoff.md) | Fixed |
 | [A write by query got new listings refused that it did not match](unrelated-query-refuses-new-listings.md) | Fixed |
