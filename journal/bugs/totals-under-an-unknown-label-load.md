@@ -11,7 +11,7 @@ Kind: wrong answer
 
 **Fix.** `Totals` keeps each column's sum under both decimal marks, for all rows and since the last subtotal. It reports a row whose numbers are all sums or means, and names `--no-notices`. Since a listing can be a sum by chance, the row must end the listings or lack a value that they all have. Further signs are a sum that is not round, three addends, and six. A row with a gap needs one of them, and any other needs two. A first row that sums up the rest is known only at the end of the first pass, so it stops the load.
 
-**Measured.** On tables of 2 to 200 of New York City's postings, with random columns, it found 723 of 749 rows of totals. It took a listing for totals in 4 of 5,400 tables without one.
+**Measured.** On tables of 2 to 200 of New York City's postings, with random columns, it found 723 of 749 rows of totals. It took a listing for totals in 4 of 5,400 tables without one. Both figures are from before the rule was [narrowed](ordinary-row-is-taken-for-a-mean.md).
 
 **Limit.** The rest are small or round sums of a few rows. `Cook,1`, `Vet,2`, `X,3` is also three listings, and reporting it would fail every table that numbers three rows.
 

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ScopedUsersIT {
   @Test
@@ -84,6 +85,37 @@ class ScopedUsersIT {
           .containsPattern("\"refused\".*127.0.0.1.*POST /_msearch.*use \\[s]")
           .containsPattern("\"began\",\"user\":\"acme\".*_delete_by_query.*match_all")
           .containsPattern("\"refused\",\"user\":\"-\".*\"status\":401");
+    }
+  }
+
+  @Test
+  void aUserWhoseFilterShowsNoListingLoadsWithSameFeed(@TempDir Path folder) throws Exception {
+    try (TestCluster cluster = TestCluster.start(3, 1, ClusterConfig.Placement.TWO_CHOICE, true)) {
+      SettingsFolder settings = cluster.local().settings();
+      cluster
+          .send("PUT", "/jobs/_doc/1?refresh=true", "{\"id\": \"1\", \"by\": \"birch\"}")
+          .orThrow();
+      String filter = "--filter={\"prefix\": {\"_id\": \"acme:\"}}";
+      Launcher.succeed(
+          "user", "add", "acme", "--role=write", "--indexes=jobs", filter, "--dir", settings.dir());
+      Path credentials = cluster.local().admin().credentials("acme");
+      try (var acme =
+          new ClusterClient(
+              Endpoint.of(List.of(cluster.url()), credentials, settings.authority()))) {
+        awaitStatus(acme, 200);
+      }
+      Path feed = Files.writeString(folder.resolve("feed"), "id,by\nacme:1,acme\n");
+
+      Launcher.succeed(
+          "load",
+          feed,
+          "--index=jobs",
+          "--same-feed",
+          "--url=" + cluster.url(),
+          "--ca=" + settings.authority(),
+          "--credentials=" + credentials);
+
+      cluster.send("GET", "/jobs/_doc/acme:1", "").orThrow();
     }
   }
 

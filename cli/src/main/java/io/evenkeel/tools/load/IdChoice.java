@@ -47,12 +47,7 @@ final class IdChoice {
             .distinct()
             .limit(MAX_FIELDS_TRIED)
             .toList();
-    var evidence =
-        new IdEvidence(
-            index == null ? List.of() : survey.sample(),
-            tried,
-            plan.converter(),
-            plan.idConverter(plan.idTypes(record.idTypes())));
+    IdEvidence evidence = evidence(index == null ? List.of() : survey.sample(), tried);
     Optional.ofNullable(index).ifPresent(evidence::lookUp);
     List<String> inUse =
         tried.stream().filter(one -> evidence.listingsWithIdsFrom(one) > 0).toList();
@@ -61,7 +56,7 @@ final class IdChoice {
             .flatMap(List::stream)
             .filter(one -> !one.isEmpty())
             .toList());
-    Optional<String> proven = proven(evidence, tried, recorded);
+    Optional<String> proven = proven(evidence, tried, recorded, picked);
     String field = proven.orElseGet(() -> unproven(index, recorded, picked, likeliest));
     if (sameFeed && field.equals(likeliest) && !field.equals(picked)) {
       throw new CommandException(
@@ -76,18 +71,49 @@ final class IdChoice {
       // A lone listing may have its id in some field by chance, as 1 in a count of posts.
       int fewest = field.isEmpty() && recorded.isEmpty() ? 1 : 2;
       Stream<String> rivals =
-          inUse.stream().filter(one -> evidence.listingsWithIdsFrom(one) >= fewest);
+          inUse.stream().filter(one -> evidence.listingsWithIdsFrom(one, field) >= fewest);
       requireOne(Stream.concat(Stream.of(field), rivals).toList());
       requireInUse(index, field, recorded.contains(field));
     }
-    if (!recorded.contains(field) || (!sameFeed && proven.isEmpty())) {
+    boolean mayBeNewFeed = !sameFeed || !inUse.contains(field);
+    if (!recorded.contains(field) || mayBeNewFeed) {
       record.addIdField(fields, field, FeedRecord.IdUse.GUESSED);
     }
     return field;
   }
 
+  /** For rows that all have an {@code _id}, which an earlier load may have overridden. */
+  void requireNotUnderOtherIds(TargetIndex index) {
+    for (var recorded : record.idFields(survey.fields().keySet()).entrySet()) {
+      String field = recorded.getKey();
+      List<FileRow.Listing> withTwoIds =
+          survey.sample().stream()
+              .filter(
+                  row ->
+                      field.isEmpty()
+                          || !Objects.equals(Ids.text(row.id()), Ids.in(row.fields(), field)))
+              .toList();
+      IdEvidence evidence = evidence(withTwoIds, List.of(field));
+      evidence.lookUp(index);
+      boolean vouchedFor = sameFeed && recorded.getValue().contains(FeedRecord.IdUse.NAMED);
+      if (evidence.unchangedRows(field) > 0
+          || (vouchedFor && evidence.listingsWithIdsFrom(field) > 0)) {
+        throw new CommandException(
+            "The rows have an _id, but the index has some under ids from %s; pass %s to keep those ids, or --id-field _id."
+                .formatted(
+                    describe(field), field.isEmpty() ? "--content-ids" : "--id-field " + field));
+      }
+    }
+  }
+
+  private IdEvidence evidence(List<FileRow.Listing> rows, List<String> fields) {
+    return new IdEvidence(
+        rows, fields, plan.converter(), plan.idConverter(plan.idTypes(record.idTypes())));
+  }
+
   /** The field under whose values the index has the most rows unchanged, if it has any. */
-  private Optional<String> proven(IdEvidence evidence, List<String> tried, List<String> recorded) {
+  private Optional<String> proven(
+      IdEvidence evidence, List<String> tried, List<String> recorded, String picked) {
     List<String> proven = tried.stream().filter(one -> evidence.unchangedRows(one) > 0).toList();
     if (proven.isEmpty()) {
       return Optional.empty();
@@ -96,7 +122,8 @@ final class IdChoice {
         Comparator.comparingLong(evidence::equalRows)
             .thenComparingLong(evidence::unchangedRows)
             .thenComparing(recorded::contains)
-            .thenComparingLong(evidence::listingsWithIdsFrom);
+            .thenComparingLong(evidence::listingsWithIdsFrom)
+            .thenComparing(one -> recorded.isEmpty() && one.equals(picked));
     String best = proven.stream().reduce(BinaryOperator.maxBy(strength)).orElseThrow();
     if (sameFeed) {
       requireOne(
@@ -138,11 +165,14 @@ final class IdChoice {
 
   /** Otherwise the file's earlier copy had other ids, and its listings would be doubled. */
   private static void requireInUse(TargetIndex index, String field, boolean recorded) {
+    if (index.isEmpty()) {
+      return;
+    }
     boolean inUse =
         field.isEmpty()
             ? index.findId(Ids::mayBeFromContent).isPresent()
             : recorded || index.hasIdsFrom(field, "");
-    if (!inUse && index.findId(_ -> true).isPresent()) {
+    if (!inUse) {
       throw new CommandException(
           "No listing of the index has its id from %s, so an earlier copy of this file had other ids; pass --id-field, or for a new feed %s."
               .formatted(

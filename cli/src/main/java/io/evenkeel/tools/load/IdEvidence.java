@@ -78,10 +78,16 @@ final class IdEvidence {
 
   /** How many of the listings have their ids from the field, whatever else they say. */
   long listingsWithIdsFrom(String field) {
-    return idsBy(field)
-        .distinct()
-        .filter(id -> !field.isEmpty() && id.equals(Ids.in(listing(id), field)))
-        .count();
+    return listingsWithIdsFrom(field, "");
+  }
+
+  /** The same, less those whose ids may as well be from the other field. */
+  long listingsWithIdsFrom(String field, String other) {
+    return idsBy(field).distinct().filter(id -> isFrom(field, id) && !isFrom(other, id)).count();
+  }
+
+  private boolean isFrom(String field, String id) {
+    return !field.isEmpty() && id.equals(Ids.in(listing(id), field));
   }
 
   /** Whether some row would get two ids from them. */

@@ -164,7 +164,7 @@ final class Ids {
     return ofContent.takeFirst(Long.toHexString(Hashes.of(content, 0, content.length)));
   }
 
-  private static @Nullable String text(@Nullable JsonNode id) {
+  static @Nullable String text(@Nullable JsonNode id) {
     return id != null && isId(id) ? byValue(id).asText() : null;
   }
 

@@ -297,6 +297,11 @@ public final class LoadCommand implements Callable<Integer> {
           .withValueToUpdate(wanted)
           .readValue(ClientJson.object().<JsonNode>set("mappings", additions));
       filled = target.create(wanted, restored);
+      if (filled == null) {
+        System.out.println("The index was created meanwhile, so the file is read again.");
+        load(client, tally);
+        return;
+      }
     } else if (!plan.additions().isEmpty()) {
       client.send(Request.put(target.path() + "/_mapping", additions)).orThrow();
     }
@@ -433,10 +438,15 @@ public final class LoadCommand implements Callable<Integer> {
     } else if (idField != null) {
       idPath = survey.requireField("--id-field", idField);
     }
-    if (!survey.lacksIds()) {
+    if (!survey.lacksIds() && (survey.hasHits() || survey.exported() != null)) {
       return;
     } else if (idField == null && !contentIds) {
-      idPath = new IdChoice(survey, record, plan, sameFeed, append).field(index);
+      var choice = new IdChoice(survey, record, plan, sameFeed, append);
+      if (survey.lacksIds()) {
+        idPath = choice.field(index);
+      } else if (index != null) {
+        choice.requireNotUnderOtherIds(index);
+      }
       return;
     }
     // Listings that no record accounts for may be of a feed whose ids repeat.

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  */
 final class NeedlessQuotes {
   /** Beside the separator, some writers enclose a cell for one of these, or for any not ASCII. */
-  private static final String REASONS = " ,;'\\";
+  private static final String REASONS = " ,;#'\\";
 
   private final Pattern separator;
 
@@ -77,7 +77,7 @@ final class NeedlessQuotes {
   private void addBare(String cell) {
     reasonsInBareCells |= reasons(cell);
     hasBareQuote |= cell.contains("\"");
-    hasBareText = hasBareText || !Headings.isTyped(cell);
+    hasBareText = hasBareText || (Values.startsWithLetter(cell) && !Headings.isTyped(cell));
   }
 
   private static int reasons(String value) {

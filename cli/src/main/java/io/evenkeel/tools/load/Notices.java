@@ -25,9 +25,10 @@ final class Notices implements Consumer<FileRow> {
   /** How many later rows the first is compared with. */
   private static final int ROWS_AHEAD = 32;
 
+  /** A job may have a licence, terms, a notice or a disclaimer of its own. */
   private static final Pattern TERMS =
       Pattern.compile(
-          "(?i)\\P{L}*(legal|terms|copyright|licen[cs]e|disclaimer|attribution|notice)(\\P{L}?(notice|of.?(use|service)))?");
+          "(?i)\\P{L}*((legal|copyright|attribution)(.?notice)?|terms.?of.?(use|service))");
 
   private final Consumer<FileRow> sink;
   private final Deque<FileRow> waiting = new ArrayDeque<>();

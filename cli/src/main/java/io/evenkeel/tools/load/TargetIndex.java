@@ -32,9 +32,14 @@ record TargetIndex(ClusterClient client, String name) {
     return reply.status() == 404 ? null : Definitions.of(reply);
   }
 
-  /** Creates the index, and returns it. */
-  Definitions.Found create(JsonNode definition, boolean restored) {
-    client.send(Request.put(path() + (restored ? "?restored=true" : ""), definition)).orThrow();
+  /** Creates the index, and returns it. Null if another client has just created it. */
+  Definitions.@Nullable Found create(JsonNode definition, boolean restored) {
+    Response reply =
+        client.send(Request.put(path() + (restored ? "?restored=true" : ""), definition));
+    if (reply.status() == 400 && find() != null) {
+      return null;
+    }
+    reply.orThrow();
     return Definitions.of(new Retry().send(client, Request.get(path())));
   }
 
@@ -202,6 +207,11 @@ record TargetIndex(ClusterClient client, String name) {
     return JsonRows.parse(new Retry().send(client, request).orThrow().body())
         .at("/hits/hits")
         .valueStream();
+  }
+
+  /** It asks by a search, since a user with a filter may not export. */
+  boolean isEmpty() {
+    return sample(MATCH_ALL, List.of(Ids.OWN)).findAny().isEmpty();
   }
 
   /** The first id of a listing that passes the test. It may read the whole index. */

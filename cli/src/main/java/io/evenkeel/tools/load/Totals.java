@@ -19,20 +19,20 @@ import org.jspecify.annotations.Nullable;
 final class Totals {
   private static final Pattern UNIT = Pattern.compile("^\\p{Sc} ?| ?(\\p{Sc}|%|\\p{L}+)$");
   private static final int SIGNS_NEEDED = 3;
+  private static final int MOST_LABELS = 2;
 
   /** The numbers of a column, over some of its rows. */
   private static final class Sum {
     private double total;
     private long count;
     private long nonzero;
-    private double first;
-    private boolean varies;
+    private int decimals;
 
-    void add(double number) {
-      first = count++ == 0 ? number : first;
-      varies |= number != first;
-      nonzero += number == 0 ? 0 : 1;
-      total += number;
+    void add(BigDecimal number) {
+      count++;
+      nonzero += number.signum() == 0 ? 0 : 1;
+      total += number.doubleValue();
+      decimals = Math.max(decimals, number.scale());
     }
 
     /** Fractions may have been rounded after they were added up. */
@@ -42,6 +42,11 @@ final class Totals {
 
     boolean isMean(BigDecimal number) {
       return isNear(number, total / count, 0.5);
+    }
+
+    /** A typical listing's number is near the mean too, but has no more decimals than the rest. */
+    boolean isFinerThanAll(BigDecimal number) {
+      return number.stripTrailingZeros().scale() > decimals;
     }
 
     /** A small or round number is the sum of a few others more often. */
@@ -83,7 +88,7 @@ final class Totals {
       for (int column = 0; column < ofHeld.size(); column++) {
         BigDecimal number = ofHeld.get(column);
         for (int i = 0; number != null && i < sums.size(); i++) {
-          at(sums.get(i), column).add(number.doubleValue());
+          at(sums.get(i), column).add(number);
         }
       }
     }
@@ -106,7 +111,7 @@ final class Totals {
           if (sum.isTotal(number)) {
             found |= sum.nonzero > 1 && sum.signs(number) + (gap ? 2 : 1) >= SIGNS_NEEDED;
           } else if (sum.isMean(number)) {
-            found |= sum.varies && atAnEnd && gap && sum.signs(number) > 1;
+            found |= sum.isFinerThanAll(number) && atAnEnd && gap && sum.signs(number) > 1;
           } else {
             return false;
           }
@@ -131,6 +136,8 @@ final class Totals {
   private BitSet ofFirst = new BitSet();
   private @Nullable BitSet ofAllOthers;
 
+  private List<String> heldCells = List.of();
+  private List<String> firstCells = List.of();
   private long firstLine;
   private FileRow.@Nullable Listing held;
 
@@ -143,6 +150,7 @@ final class Totals {
     if (row instanceof FileRow.Listing listing) {
       held = listing;
       List<String> bare = cells.stream().map(Totals::withoutUnit).toList();
+      heldCells = bare;
       readings.forEach(sums -> sums.hold(bare));
       ofHeld = new BitSet();
       for (int column = 0; column < bare.size(); column++) {
@@ -158,7 +166,7 @@ final class Totals {
   void finish() {
     release(true);
     boolean gap = ofAllOthers != null && !both(ofAllOthers, ofFirst).equals(ofAllOthers);
-    if (readings.stream().anyMatch(sums -> sums.firstSumsUp(gap))) {
+    if (readings.stream().anyMatch(sums -> sums.firstSumsUp(gap)) && hasOnlyLabels(firstCells)) {
       throw new CommandException(
           "Line %d sums up the rows below, like a row of totals; remove it from the file, or pass --no-notices if it is a listing."
               .formatted(firstLine));
@@ -173,7 +181,9 @@ final class Totals {
     held = null;
     BitSet usual = both(ofFirst, ofAllOthers);
     boolean gap = !both(usual, ofHeld).equals(usual);
-    if ((last || gap) && readings.stream().anyMatch(sums -> sums.heldSumsUp(last, gap))) {
+    if ((last || gap)
+        && readings.stream().anyMatch(sums -> sums.heldSumsUp(last, gap))
+        && hasOnlyLabels(heldCells)) {
       endGroup(
           new FileRow.Unreadable(
               row.line(),
@@ -182,12 +192,23 @@ final class Totals {
     }
     if (firstLine == 0) {
       firstLine = row.line();
+      firstCells = heldCells;
       ofFirst = ofHeld;
     } else {
       ofAllOthers = both(ofHeld, ofAllOthers);
     }
     readings.forEach(Sums::addHeld);
     sink.accept(row);
+  }
+
+  /** A row with more texts, or with an id or a date of its own, is a listing. */
+  private static boolean hasOnlyLabels(List<String> cells) {
+    List<String> texts =
+        cells.stream()
+            .filter(cell -> !Values.isPlaceholder(cell))
+            .filter(cell -> cell.length() > Values.SHORT || DecimalMark.parseEither(cell) == null)
+            .toList();
+    return texts.size() <= MOST_LABELS && texts.stream().noneMatch(Totals::endsInDigit);
   }
 
   private static BitSet both(BitSet bits, @Nullable BitSet others) {

@@ -107,7 +107,7 @@ final class Values {
   }
 
   /** Most values are words, and this spares them the patterns. */
-  private static boolean startsWithLetter(String text) {
+  static boolean startsWithLetter(String text) {
     return !text.isEmpty() && Character.isLetter(text.charAt(0));
   }
 

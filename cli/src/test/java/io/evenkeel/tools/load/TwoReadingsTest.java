@@ -76,7 +76,13 @@ class TwoReadingsTest {
         "title,city,pay/Cook,York,12/Vet,Hull,30/Nurse,Bath,42",
         "title,city,pay/Cook,York,12/Vet,Hull,12/Nurse,Bath,12/Porter,,12",
         "title,city,pay/Cook,York,12/Vet,Hull,30/Nurse,Bath,25/Chef,Ely,67/Porter,Ely,9",
-        "id,title,city,pay/1,Cook,York,12/2,Vet,Hull,30/3,Nurse,Bath,25/4,Chef,,67"
+        "id,title,city,pay/1,Cook,York,12/2,Vet,Hull,30/3,Nurse,Bath,25/4,Chef,,67",
+        "title,city,posts/A,Ely,1/B,Ely,2/C,Ely,1/D,Ely,1/E,Ely,1/F,Ely,1/Nurse,,1",
+        "title,city,posts/Nurse,,1/A,Ely,1/B,Ely,2/C,Ely,1/D,Ely,1/E,Ely,1/F,Ely,1",
+        "title,city,hours/Cook,York,37.5/Vet,Hull,35/Chef,Ely,40/Nurse,,37.5",
+        "ref,title,city,posts/J-1,Cook,York,1/J-2,Vet,Hull,1/J-3,Chef,Ely,1/J-4,Nurse,,3",
+        "ref,title,city,posts/J-4,Nurse,,3/J-1,Cook,York,1/J-2,Vet,Hull,1/J-3,Chef,Ely,1",
+        "title,firm,kind,city,posts/A,X,day,Ely,1/B,X,day,Ely,1/C,X,day,Ely,1/Nurse,X,day,,3"
       })
   void aListingMayBeASumByChance(String table) throws IOException {
     assertThat(read(table.replace('/', '\n')).rows()).allMatch(row -> row.endsWith("}"));
@@ -120,6 +126,8 @@ class TwoReadingsTest {
         "'title'\t'city'\n'Cook'\t'York'",
         "title\tcity\nNight cook\t'York, UK'",
         "title\tcity\nCook\t'New York'",
+        "title\tstart\n'Night nurse'\t22:00:00\n'Cook'\t8:00 AM",
+        "title\tcity\n'C# Developer'\tNew York",
         "title\tcity\nCook\t''\nVet\t'NA'",
         "title\tcity\nCook\t'York'\nVet\t'A\tB'",
         "title,city\nCook,'York'\nVet,Hull"

@@ -202,10 +202,18 @@ class XmlMeaningTest {
     assertThat(read("<a>" + notice + rows + "</a>").rows().getFirst()).contains("--no-notices");
     assertThat(read("<a>" + rows + notice + "</a>").rows().getLast()).contains("--no-notices");
     assertThat(read("<a>" + rows + notice + rows + "</a>").rows())
-        .as("a listing in mid-file may have a licence")
+        .as("a listing in mid-file may have such a key")
         .noneMatch(row -> row.contains("--no-notices"));
     assertThat(read("<a>" + notice + notice.replace("Terms<", "Vet<") + rows + "</a>").rows())
         .as("and so may two")
+        .noneMatch(row -> row.contains("--no-notices"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"license", "licence", "terms", "notice", "disclaimer"})
+  void aJobMayHaveTermsOfItsOwn(String key) throws IOException {
+    assertThat(read("<a>" + NOTICE.formatted(key) + ROW.repeat(3) + "</a>").rows())
+        .hasSize(4)
         .noneMatch(row -> row.contains("--no-notices"));
   }
 

@@ -42,6 +42,8 @@ class ConcurrentWritesIT {
   private final AtomicReference<Interference> next = new AtomicReference<>(Supplier::get);
   private final AtomicReference<Interference> nextMapping = new AtomicReference<>(Supplier::get);
 
+  private final AtomicReference<Interference> nextCreate = new AtomicReference<>(Supplier::get);
+
   private volatile boolean mergesMeta = true;
 
   @TempDir Path folder;
@@ -174,6 +176,19 @@ class ConcurrentWritesIT {
   }
 
   @Test
+  void twoLoadsMayBothFindNoIndex() throws Exception {
+    nextCreate.set(
+        create -> {
+          assertThatCode(() -> loadUnquoted("4\tVet")).doesNotThrowAnyException();
+          return create.get();
+        });
+
+    load();
+
+    assertThat(source("1").text() + source("4").text()).contains("Nurse", "Vet");
+  }
+
+  @Test
   void aRecordUndoesNoChangeToTheRestOfTheMeta() throws Exception {
     cluster.send("PUT", "/jobs", "{\"mappings\":{\"_meta\":{\"stage\":1}}}").orThrow();
     cluster.send("PUT", "/jobs/_doc/9", "{\"id\":\"9\",\"title\":\"Welder\"}").orThrow();
@@ -242,6 +257,8 @@ class ConcurrentWritesIT {
         reply = new Response(400, UNKNOWN_PARAMETER.getBytes(UTF_8));
       } else if (path.contains("/_mapping")) {
         reply = nextMapping.getAndSet(Supplier::get).around(plain);
+      } else if (path.equals("/jobs") && exchange.getRequestMethod().equals("PUT")) {
+        reply = nextCreate.getAndSet(Supplier::get).around(plain);
       } else {
         reply = plain.get();
       }

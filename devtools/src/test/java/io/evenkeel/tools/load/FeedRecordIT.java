@@ -110,6 +110,76 @@ class FeedRecordIT {
     assertThat(ids()).containsExactlyInAnyOrder("A", "B", "B~2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsAFeedThatAlwaysHadSameFeed(boolean loadedBefore) throws Exception {
+    String one = "job_id,title,city\nB,Cook,York\n";
+    String two = one + "B,Cook,Hull\n";
+    load("job_id,title,city\nA,Vet,Bath\n", "--id-field=job_id");
+    if (loadedBefore) {
+      load(one, "--same-feed");
+    }
+
+    assertThatThrownBy(() -> load(two, "--same-feed")).hasMessageContaining("--append");
+    load(two, "--same-feed", "--append");
+
+    assertThat(ids()).containsExactlyInAnyOrder("A", "B", "B~2");
+  }
+
+  @Test
+  void andOneThatSharesARowWithIt() throws Exception {
+    String shared = "job_id,title,city\nA,Vet,Bath\n";
+    String own = shared + "B,Cook,York\n";
+    load(shared, "--id-field=job_id");
+    load(own);
+
+    assertThatThrownBy(() -> load(own + "B,Cook,Hull\n", "--same-feed"))
+        .hasMessageContaining("--append");
+  }
+
+  @Test
+  void aColumnThatNamesEarlierListingsIsNoRivalOfTheId() throws Exception {
+    load("id,original_id,title\n1,1,Cook\n2,2,Chef\n");
+
+    load("id,original_id,title\n3,1,Cook again\n4,2,Chef again\n", "--same-feed");
+
+    assertThat(ids()).containsExactlyInAnyOrder("1", "2", "3", "4");
+  }
+
+  @Test
+  void ofTwoFieldsThatWereEqualTheUsualOneGivesTheIds() throws Exception {
+    load("link,guid,title\na,a,Cook\n");
+    forget();
+
+    load("link,guid,title\na,a,Cook\nb-vet,b,Vet\n", "--same-feed");
+
+    assertThat(ids()).containsExactlyInAnyOrder("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--id-field=job_id", "--content-ids"})
+  void aFeedWhoseOwnIdsWereOverriddenIsNotDoubledUnderThem(String option) throws Exception {
+    String row = "{'_id':{'$oid':'65a0'},'job_id':'A','title':'Cook'}\n".replace('\'', '"');
+    load(row, option);
+
+    assertThatThrownBy(() -> load(row, "--same-feed"))
+        .hasMessageContaining(option.replace('=', ' '));
+    load(row, option);
+    load(row.replace("65a0", "65a1").replace("A", "B"));
+
+    assertThat(ids()).hasSize(2).contains("65a1");
+  }
+
+  @Test
+  void anOwnIdThatEqualsTheNamedOneNeedsNoOption() throws Exception {
+    String row = "{'_id':'A','job_id':'A','title':'Cook'}\n".replace('\'', '"');
+    load(row, "--id-field=job_id");
+
+    load(row.replace("Cook", "Chef"), "--same-feed");
+
+    assertThat(source("A")).contains("Chef");
+  }
+
   @Test
   void anIndexWithASmallWindowCanBeSampled() throws Exception {
     send("PUT", "/jobs", "{'settings': {'max_result_window': 10}}");

@@ -30,7 +30,7 @@ import java.util.function.Predicate;
 /** The endpoints that create, change, refresh and delete indexes. */
 public final class Admin {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
-  private static final String META = "_meta";
+  static final String META = "_meta";
 
   private final Indexes indexes;
   private final Coordination coordination;
@@ -157,7 +157,7 @@ public final class Admin {
                 index.schema(),
                 merges ? withMetaOf(index, mappings) : mappings,
                 index.info().mappingVersion() + 1),
-        name -> Wishes.toMap(name, mappings),
+        name -> merges ? Wishes.toMergeMeta(name, mappings) : Wishes.toMap(name, mappings),
         request);
     return RestResponse.ok(acknowledged());
   }

@@ -31,6 +31,9 @@ final class Wishes {
   /** An action on more indexes counts as one on all, since each is paired with each alias. */
   private static final int MOST_NAMED = 8;
 
+  /** A deeper object is one wish, since coordinators follow a path by recursion. */
+  private static final int MOST_STEPS = 16;
+
   private Wishes() {}
 
   /** Any two agree, since the second of them finds that the index exists. */
@@ -120,6 +123,13 @@ final class Wishes {
     return wishes;
   }
 
+  /** A merge leaves the other keys of {@code _meta} as they are. */
+  static List<Wish> toMergeMeta(String index, ObjectNode mappings) {
+    var wishes = new ArrayList<>(toMap(index, mappings.deepCopy().without(Admin.META)));
+    addLeaves(path(index, MAPPINGS, Admin.META), mappings.path(Admin.META), wishes);
+    return wishes;
+  }
+
   static List<Wish> toRedefine(String index, JsonNode request) {
     var wishes = new ArrayList<>(toMap(index, request.path(MAPPINGS)));
     if (request.path(SETTINGS).isObject()) {
@@ -130,7 +140,7 @@ final class Wishes {
   }
 
   private static void addLeaves(List<String> path, JsonNode node, List<Wish> wishes) {
-    if (node.isObject()) {
+    if (node.isObject() && path.size() < MOST_STEPS) {
       node.forEachEntry(
           (key, child) ->
               addLeaves(Stream.concat(path.stream(), Stream.of(key)).toList(), child, wishes));
