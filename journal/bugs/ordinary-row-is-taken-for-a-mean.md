@@ -13,4 +13,4 @@ Kind: other promise
 
 **Test.** `TwoReadingsTest.aListingMayBeASumByChance`.
 
-**Cost.** Under an unknown label, a row of rounded means loads as a listing, as in 0.3.0. So do totals with three texts, or with a label such as `Ergebnis 2026`.
+**Cost.** [Some rows of means and totals load as listings](rounded-means-load-as-a-listing.md) again.

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -86,6 +87,16 @@ class TwoReadingsTest {
       })
   void aListingMayBeASumByChance(String table) throws IOException {
     assertThat(read(table.replace('/', '\n')).rows()).allMatch(row -> row.endsWith("}"));
+  }
+
+  @Test
+  @KnownBug(value = "rounded-means-load-as-a-listing", failsAt = "the means")
+  void aRowOfRoundedMeansIsReported() throws IOException {
+    String rows = "Cook,York,12\nVet,Hull,30\nNurse,Bath,25\n".repeat(2);
+    List<String> read = read("title,city,pay\n" + rows + "Media,,22").rows();
+    assertThat(read).hasSize(7);
+
+    assertThat(read.getLast()).as("the means").contains("--no-notices");
   }
 
   @Test
