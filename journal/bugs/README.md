@@ -111,6 +111,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Moving from OpenSearch, or an export, changed listings](moving-changes-listings.md) | Fixed |
 | [load cut a MySQL dump at each carriage return](mysql-dump-is-cut-at-a-return.md) | Fixed |
 | [`knn` could not tell very near vectors apart](near-vectors-all-tie.md) | Fixed |
+| [A feed that always had `--same-feed` lost a listing to another's `--id-field`](new-feed-loses-a-namesake-to-a-named-one.md) | Fixed |
 | [A new field changed the meaning of a scroll, a reindex or a delete by query](new-field-changes-a-running-query.md) | Fixed |
 | [A held-up write with a new field slipped past a delete by that field](new-field-slips-past-a-delete-by-query.md) | Fixed |
 | [A lost server's newest disk does not end the wait after a rollback](newest-disk-returns-to-a-rollback.md) | Fixed |
@@ -217,6 +218,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A notice that has every key of the listings loads as one](notice-with-every-key-loads.md) | Open |
 | [An index from before 0.3.0 misses plurals under `jobs` until it is redefined](old-index-misses-plurals.md) | Open |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | An assumption |
+| [A row of rounded means under an unknown label loads as a listing](rounded-means-load-as-a-listing.md) | Open |
 | [While a server is away, edits and deletes change no weight](absent-server-freezes-weights.md) | Fixed |
 | [While a server is away, growth publishes term counts that lack its listings](absent-server-skews-scores.md) | Fixed |
 | [A cut-off server showed an index after its deletion was acknowledged](acknowledged-change-misses-leased-server.md) | Fixed |
@@ -318,6 +320,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A moment at which the log was off got later definitions](moment-before-the-log-gets-later-definitions.md) | Fixed |
 | [A moment got later definitions than its own](moment-gets-a-much-later-definition.md) | Fixed |
 | [A moment was only as true as the leaders' clocks](moments-go-by-the-leaders-clocks.md) | Fixed |
+| [A feed with `_id`s forgot its `--id-field`, and was doubled](mongo-feed-forgets-its-id-field.md) | Fixed |
 | [The steps for moving from OpenSearch dropped aliases and settings](move-drops-aliases-and-settings.md) | Fixed |
 | [An alias that moved during a bulk put one id's items out of order](moved-alias-reorders-a-bulk.md) | Fixed |
 | [Scores changed with no write while listings moved](moves-change-scores.md) | Fixed |
@@ -704,6 +707,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [An export through an alias failed when the alias moved](export-leaves-its-index.md) | Fixed |
 | [A facet of several indexes was refused if one lacked its field](facet-on-a-field-that-one-index-lacks.md) | Fixed |
 | [The second page was a 404 if only the first asked for facets](facets-end-paging.md) | Fixed |
+| [A user with a filter got a 403 from `load --same-feed` while it had no listings](filtered-user-cannot-start-with-same-feed.md) | Fixed |
 | [A first load took words that could be level to 1.45x](first-load-excuses-words.md) | Fixed |
 | [A first load stalls in groups of five](first-load-stalls-in-groups-of-five.md) | Fixed |
 | [Stopping one side of a fork took the other side's leader](fork-step-leaves-no-leader.md) | Fixed |
@@ -743,6 +747,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`latest` refused a snapshot that no round had followed](latest-refuses-a-fresh-snapshot.md) | Fixed |
 | [A leader that loses large packets evicts its sound followers](leader-without-large-packets.md) | Fixed |
 | [After a start or in a load, leaders analysed whole groups to find a few listings](leaders-read-whole-groups-after-a-start.md) | Fixed |
+| [A job that alone needs a license was left out as a notice](listing-with-a-license-is-a-notice.md) | Fixed |
 | [A load took every server far past its memory limit](load-overruns-the-memory-limit.md) | Fixed |
 | [`load` refused the definition that it had created the index from](load-refuses-its-own-word-list.md) | Fixed |
 | [`latest` was refused for a log that was turned on after every server was replaced](log-turned-on-after-new-servers-refuses-latest.md) | Fixed |
@@ -752,6 +757,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A long Spring Data stream ended in a 413](long-stream-ends-in-413.md) | Fixed |
 | [The count of listings dropped by a lost server's share](lost-server-lowers-listing-count.md) | Fixed |
 | [A server that is added beside a low disk takes groups out of a zone](low-disk-costs-a-zone.md) | Fixed |
+| [Loads at once refused each other](merges-of-meta-refuse-each-other.md) | Fixed |
 | [An old router could not register a folder during an upgrade](mixed-cluster-refuses-a-new-folder.md) | Fixed |
 | [A moment during a restore in place is refused for the whole snapshot](moment-during-a-restore-is-refused.md) | Fixed |
 | [Many moments cannot be restored after faults](moments-refused-after-faults.md) | Fixed |
@@ -766,6 +772,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
 | [With two copies, one silent server can make searches partial for seconds](one-of-two-copies-makes-searches-partial.md) | Fixed |
 | [One bulk item made 63 indexes of one name](one-write-makes-64-indexes.md) | Fixed |
+| [An ordinary listing with an empty cell was taken for a row of means](ordinary-row-is-taken-for-a-mean.md) | Fixed |
 | [Another user's finished scrolls ended a scroll within its five minutes](others-scrolls-end-a-scroll-in-its-grace.md) | Fixed |
 | [Deletes during an outage left a word at 1.84x on green](outage-leaves-words-above-limit.md) | Fixed |
 | [An outage was taken for lag, and every search got a 429](outage-refuses-every-search.md) | Fixed |
@@ -787,6 +794,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Preliminary searches added up to a false 413](preliminaries-are-charged-again.md) | Fixed |
 | [A date mapping with print_format was refused](print-format-refused.md) | Fixed |
 | [The Python client's `Document.init()` failed when its index existed](python-init-fails-on-existing-index.md) | Fixed |
+| [A table with tabs and quoted text was refused for a bare time of day](quoted-tsv-with-a-time-is-refused.md) | Fixed |
 | [Searches were told that too many were waiting while servers indexed their listings again](rebuild-is-called-an-overload.md) | Fixed |
 | [`GET /_recovery` gave a 404 while any index was being deleted](recoveries-fail-on-a-deleted-index.md) | Fixed |
 | [While one index was rebuilt, the others refused writes by query](refresh-waits-for-another-index.md) | Fixed |
@@ -819,6 +827,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A scroll's test compared the weights of two routers](scroll-test-compares-two-routers.md) | Fixed |
 | [A few searches are refused at a tenth of the peak](searches-are-refused-far-below-the-peak.md) | Fixed |
 | [Some searches failed above the peak, and not with a 429](searches-fail-above-the-peak.md) | Fixed |
+| [A column that equalled the id stopped the feed's next file](second-id-column-stops-the-next-copy.md) | Fixed |
 | [A failed write held back the same id in another index](setback-crosses-indexes.md) | Fixed |
 | [Indexes that shared many aliases could not be restored](shared-aliases-refuse-a-restore.md) | Fixed |
 | [One client's timeout turned other clients' writes into 500s](shared-part-shares-a-500.md) | Fixed |
