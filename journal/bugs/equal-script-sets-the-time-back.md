@@ -12,8 +12,8 @@ Kind: wrong answer
 **Fix.** A leader's run has the time of that run: the router's wall time, plus what has passed since on the router's own clock. So the order of equal scripts again changes nothing.
 Refusing such a script as late would have made a counter with a timestamp take a commit for each increment. The leader's own wall clock would have brought in another machine's error.
 
-The first fix let a date differ only if it was `ctx._now` itself. A tester's counter that set `ctx._now + 86400000` then fell from 480 writes a second to 25. Now a date may be any number or ISO instant that has moved no further than the clock.
+The first fix let a date differ only if it was `ctx._now` itself. A tester's counter that set `ctx._now + 86400000` then fell from 480 writes a second to 25. Now a date may be any number or ISO instant that has moved no further than the clock. Another tester showed the same for fractions of seconds, and for a time that is not mapped, which may now differ too.
 
 **Test.** `ScriptedUpdatesTest.aScriptThatIsHeldUpDoesNotSetBackTheTimeThatAnEqualOneHasStored`, and `aBusyCounterTakesNoTurnForEachConflict` for the pace.
 
-**Cost.** `Rerun` has a new component at level 18. A script that stores the time in a text or keyword field now goes back to its router after each conflict.
+**Cost.** `Rerun` has a new component at level 18. A script that stores the time in a text or keyword field now goes back to its router after each conflict, since its words change. At 100 a second, its median wait was 7.6 s and 73 of 600 got a 409.

@@ -48,6 +48,8 @@ public record Rerun(
   /** A date's format takes this only if it takes every smaller count of (milli)seconds. */
   private static final long LATEST_EPOCH_TIME = 9_999_999_999_999L;
 
+  private static final long EARLY_EPOCH_SECONDS = 1_000_000_000;
+
   /** It has one shape, so that a format which takes one such text takes the other. */
   private static final Pattern INSTANT =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d\\.\\d{3}Z");
@@ -100,8 +102,18 @@ public record Rerun(
             found.put(slot.path(), 0.0);
         default -> {}
       }
+    } else if (field == null
+        && found.size() < MOST_FIELDS
+        && looksLikeATime(slot.value())
+        && schema.skips(slot.path())) {
+      found.put(slot.path(), 0.0);
     }
     return field == null && slot.value().isObject();
+  }
+
+  /** Other values that are not mapped would only take the places of counters. */
+  private static boolean looksLikeATime(JsonNode value) {
+    return isInstant(value) || (isEpochTime(value) && value.doubleValue() > EARLY_EPOCH_SECONDS);
   }
 
   /** Every number of a smaller size fits the type. */
@@ -213,9 +225,11 @@ public record Rerun(
 
   /** As a date does that is made from {@code ctx._now}, as a count or as an instant's text. */
   private static boolean hasMovedWithTheClock(JsonNode value, JsonNode checked, long millis) {
-    long moved = -1;
-    if (isEpochTime(value) && isEpochTime(checked)) {
-      moved = value.longValue() - checked.longValue();
+    double moved = -1;
+    if (isEpochTime(value)
+        && isEpochTime(checked)
+        && value.isIntegralNumber() == checked.isIntegralNumber()) {
+      moved = value.doubleValue() - checked.doubleValue();
     } else if (isInstant(value) && isInstant(checked)) {
       moved = Instant.parse(checked.textValue()).until(Instant.parse(value.textValue())).toMillis();
     }
@@ -227,8 +241,6 @@ public record Rerun(
   }
 
   private static boolean isEpochTime(JsonNode value) {
-    return (value.isInt() || value.isLong())
-        && value.longValue() > 0
-        && value.longValue() <= LATEST_EPOCH_TIME;
+    return value.isNumber() && value.doubleValue() > 0 && value.doubleValue() <= LATEST_EPOCH_TIME;
   }
 }

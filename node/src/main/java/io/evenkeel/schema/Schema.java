@@ -457,6 +457,17 @@ public final class Schema {
     return null;
   }
 
+  /** Whether a value at that path is kept in the source alone, and maps no field. */
+  public boolean skips(String path) {
+    String above = path;
+    while (!whole.byPath.containsKey(above)) {
+      above = above.substring(0, Math.max(0, above.lastIndexOf('.')));
+    }
+    return !above.equals(path)
+        && whole.byPath.get(above) instanceof Mapped.Branch object
+        && (!object.enabled() || object.dynamic() == Mapped.Dynamic.FALSE);
+  }
+
   /** The nested objects on the way to a path, outermost first, with itself if it is one. */
   public List<String> nestedAbove(String path) {
     return MappingParser.nestedAbove(path, byPath);

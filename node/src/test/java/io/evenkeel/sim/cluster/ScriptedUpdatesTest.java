@@ -27,6 +27,10 @@ class ScriptedUpdatesTest {
       "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.seen = ctx._now + 86400000'}";
   private static final String AS_TEXT =
       "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.seen = Instant.ofEpochMilli(ctx._now).toString()'}";
+  private static final String SECONDS =
+      "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.seen = ctx._now / 1000.0'}";
+  private static final String UNMAPPED =
+      "POST /ads/_update/1 {'script': 'ctx._source.n += 1; ctx._source.extra.seen = ctx._now'}";
 
   private BackupScript run;
 
@@ -83,10 +87,11 @@ class ScriptedUpdatesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {CLICK, STAMP, EXPIRY, AS_TEXT})
+  @ValueSource(strings = {CLICK, STAMP, EXPIRY, AS_TEXT, SECONDS, UNMAPPED})
   void aBusyCounterTakesNoTurnForEachConflict(String click) {
     play(
         () -> {
+          ok("POST /ads/_update/1 {'doc': {'extra': {}}}");
           long start = run.world.nowNanos();
           ok(click);
           long alone = run.world.nowNanos() - start;
@@ -240,7 +245,7 @@ class ScriptedUpdatesTest {
             started -> {
               run = started;
               ok(
-                  "PUT /ads {'mappings': {'properties': {'n': {'type': 'long'}, 'small': {'type': 'byte'}, 'seen': {'type': 'date'}, 'code': {'type': 'keyword'}}}}");
+                  "PUT /ads {'mappings': {'properties': {'n': {'type': 'long'}, 'small': {'type': 'byte'}, 'seen': {'type': 'date'}, 'code': {'type': 'keyword'}, 'extra': {'type': 'object', 'dynamic': false}}}}");
               ok("PUT /ads/_doc/1 {'n': 0, 'small': 0, 'code': 0}");
               events.run();
             })
