@@ -9,10 +9,10 @@ Kind: wrong answer
 
 **Cause.** A file whose rows all had an `_id` neither wrote the record nor read it.
 
-**Fix.** It does both. If the index has sampled rows under a recorded field or their content, `load` stops and names the option. It does not apply that option itself, since a row's `_id` comes first in every other load.
+**Fix.** It does both. If the index has sampled rows under a recorded field or their content, `load` stops and names the option. With `--same-feed` the record alone stops it, since a second tester's old rows were too few to be in the sample. It does not apply that option itself, since a row's `_id` comes first in every other load.
 
-**Limit.** It takes a record, and a sampled row that the index has.
+**Limit.** It takes a record, and without `--same-feed` a sampled row that the index has.
 
-**Test.** `FeedRecordIT.aFeedWhoseOwnIdsWereOverriddenIsNotDoubledUnderThem` and `anOwnIdThatEqualsTheNamedOneNeedsNoOption`.
+**Test.** `FeedRecordIT.aFeedWhoseOwnIdsWereOverriddenIsNotDoubledUnderThem`, `norIsItsNextCopyIfTheSampleHasOnlyNewRows` and `anOwnIdThatEqualsTheNamedOneNeedsNoOption`.
 
-**Cost.** One read of up to 32 ids for each recorded field. Such a feed needs its option each time.
+**Cost.** One read of up to 32 ids for each recorded field. Such a feed needs its option each time. Another with the same fields needs `--id-field _id` beside it, in place of `--same-feed`.

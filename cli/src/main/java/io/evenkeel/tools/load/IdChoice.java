@@ -96,8 +96,7 @@ final class IdChoice {
       IdEvidence evidence = evidence(withTwoIds, List.of(field));
       evidence.lookUp(index);
       boolean vouchedFor = sameFeed && recorded.getValue().contains(FeedRecord.IdUse.NAMED);
-      if (evidence.unchangedRows(field) > 0
-          || (vouchedFor && evidence.listingsWithIdsFrom(field) > 0)) {
+      if (evidence.unchangedRows(field) > 0 || (vouchedFor && !withTwoIds.isEmpty())) {
         throw new CommandException(
             "The rows have an _id, but the index has some under ids from %s; pass %s to keep those ids, or --id-field _id."
                 .formatted(

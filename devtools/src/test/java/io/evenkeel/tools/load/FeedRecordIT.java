@@ -171,6 +171,15 @@ class FeedRecordIT {
   }
 
   @Test
+  void norIsItsNextCopyIfTheSampleHasOnlyNewRows() throws Exception {
+    String row = "{'_id':{'$oid':'65a0'},'job_id':'A','title':'Cook'}\n".replace('\'', '"');
+    load(row, "--id-field=job_id");
+
+    assertThatThrownBy(() -> load(row.replace("65a0", "65a1").replace("A", "B"), "--same-feed"))
+        .hasMessageContaining("--id-field job_id");
+  }
+
+  @Test
   void anOwnIdThatEqualsTheNamedOneNeedsNoOption() throws Exception {
     String row = "{'_id':'A','job_id':'A','title':'Cook'}\n".replace('\'', '"');
     load(row, "--id-field=job_id");
