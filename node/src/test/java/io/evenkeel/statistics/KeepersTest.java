@@ -317,12 +317,7 @@ class KeepersTest {
     KeptNotes first = newRoutersNotes();
     KeptNotes second = newRoutersNotes();
     long token = awaited(first.token()).orElseThrow();
-    world.runFor(Duration.ofSeconds(3));
-    world.filter((from, to, _) -> from.host().startsWith("router") && !to.equals(nodes[0].self()));
-    CompletableFuture<KeptNotes.Outcome> left = first.rememberUnder(token, "key", 0, NOTE);
-    world.runFor(Duration.ofSeconds(10));
-    assertThat(left).isCompletedWithValue(KeptNotes.Outcome.KEPT);
-    world.filter((_, _, _) -> false);
+    leaveANoteWithOneKeeper(first, token);
 
     nodes[0].pause();
     CompletableFuture<KeptNotes.Outcome> other =
@@ -339,12 +334,7 @@ class KeepersTest {
     raiseTheLevel();
     KeptNotes first = newRoutersNotes();
     long token = awaited(first.token()).orElseThrow();
-    world.runFor(Duration.ofSeconds(3));
-    world.filter((from, to, _) -> from.host().startsWith("router") && !to.equals(nodes[0].self()));
-    CompletableFuture<KeptNotes.Outcome> left = first.rememberUnder(token, "key", 0, NOTE);
-    world.runFor(Duration.ofSeconds(10));
-    assertThat(left).isCompletedWithValue(KeptNotes.Outcome.KEPT);
-    world.filter((_, _, _) -> false);
+    leaveANoteWithOneKeeper(first, token);
     nodes[0].crash(false);
 
     CompletableFuture<KeptNotes.Outcome> other =
@@ -352,6 +342,15 @@ class KeepersTest {
     world.runFor(Duration.ofSeconds(10));
 
     assertThat(other.join()).as("the other note").isNotEqualTo(KeptNotes.Outcome.KEPT);
+  }
+
+  private void leaveANoteWithOneKeeper(KeptNotes router, long token) {
+    world.runFor(Duration.ofSeconds(3));
+    world.filter((from, to, _) -> from.host().startsWith("router") && !to.equals(nodes[0].self()));
+    CompletableFuture<KeptNotes.Outcome> left = router.rememberUnder(token, "key", 0, NOTE);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(left).isCompletedWithValue(KeptNotes.Outcome.KEPT);
+    world.filter((_, _, _) -> false);
   }
 
   private void raiseTheLevel() {
