@@ -14,11 +14,19 @@ Kind: wrong answer
 | Part | A copy differs if | How it is known |
 |---|---|---|
 | A hash of the coordinators' addresses | It has others | From `cluster.json` |
-| The disks | It was made file by file, as by `cp -a`, `rsync` or `tar` | No program can set a file's birth time. A server stores that of RocksDB's `IDENTITY` with its notes of a label. If every server that has noted the last label did so under another birth time, the next label has new disks. Otherwise it inherits them. |
+| The disks | It was made file by file, as by `cp -a`, `rsync` or `tar` | No program can set a file's birth time. A server stores that of RocksDB's `IDENTITY` with its notes of a label. If every server that has noted the last label did so under another birth time, the next label has new disks, which are [named after it](two-copies-of-one-backup-share-a-site.md). Otherwise it inherits them. Names that prove to be of one cluster are [merged](one-moved-server-makes-a-cluster-a-copy.md). |
 
 Another cluster's replay that would pass to another site gets a 409, which says how it differs. The existing `include_given_up` says that the copy took the cluster's place. 0.3.0 ignores the file.
 
-**What is left, and why no fix exists.** Take a copy on images of whole devices, which keeps the coordinators' names in a network of its own. Compare two runs:
+**What is left.** A copy that keeps the coordinators' names still has its original's site in these cases. The list comes from reading the code. Our first one had only images, and missed [two copies of one backup](two-copies-of-one-backup-share-a-site.md).
+
+| The copy has | It looks like |
+|---|---|
+| An image of some server's whole device, or a file system with no birth times | A restart, perhaps with the other servers moved |
+| Only empty servers | A cluster whose servers were all replaced |
+| Disks from before feature level 18 | A restart or a return to old disks, since the servers cannot yet say where they made their notes |
+
+For images no fix exists. Say that the copy runs in a network of its own, and compare two runs:
 
 1. The original loses the repository, and the copy starts.
 2. The original crashes, and starts again on the same devices, attached to other machines.

@@ -53,6 +53,9 @@ record BranchWitnesses(
   /** After this a file goes ahead on the servers' notes alone, and the coordinators take none. */
   private static final Duration COORDINATORS_PATIENCE = Duration.ofSeconds(2);
 
+  /** A round of the log waits this long to hear which labels the disks have. */
+  private static final Duration DISKS_PATIENCE = Duration.ofSeconds(1);
+
   /** The rest note it a moment later. One more would wait for a silent server of three. */
   private static final int SERVERS_AWAITED = 2;
 
@@ -66,13 +69,18 @@ record BranchWitnesses(
 
   /** Has them note a file of that time. Call it before the file is written. */
   void announce(Branch branch, long millis) {
+    announce(branch, millis, branch);
+  }
+
+  /** The same for a file whose label may be older than the one that the cluster has joined. */
+  void announce(Branch branch, long millis, Branch joined) {
     if (branch.equals(Branch.UNLABELLED)) {
       return;
     }
     if (ask(
             map(),
             Group::holders,
-            held -> new Witness.NoteFile(branch.label(), millis, held),
+            held -> new Witness.NoteFile(branch.label(), millis, held, !branch.equals(joined)),
             heard -> heard.size() >= SERVERS_AWAITED)
         .isEmpty()) {
       throw unanswered();
@@ -225,6 +233,11 @@ record BranchWitnesses(
     return heard.stream().noneMatch(original) && heard.stream().anyMatch(Past::copied);
   }
 
+  /** Those of the labels that each server has noted on its present disk, by those that answer. */
+  Map<Integer, Witness.NotedHere> askDisks(List<String> labels) {
+    return Map.copyOf(gather(map(), _ -> new Witness.AskDisk(labels), _ -> false, DISKS_PATIENCE));
+  }
+
   private long notedMillis(Branch label, long enoughMillis) {
     return recall(label, 0, 0, enoughMillis).stream().mapToLong(Past::notedMillis).max().orElse(0);
   }
@@ -243,7 +256,7 @@ record BranchWitnesses(
       return List.of();
     }
     Map<Integer, Past> heard =
-        gather(map, _ -> ask, some -> some.values().stream().anyMatch(enough));
+        gather(map, _ -> ask, some -> some.values().stream().anyMatch(enough), TIMEOUT);
     if (heard.isEmpty()) {
       throw unanswered();
     }
@@ -277,13 +290,14 @@ record BranchWitnesses(
                 map.featureLevel() < Witness.LEVEL || !map.laidOut()
                     ? null
                     : new Witness.Held(groups.getOrDefault(server.id(), List.of()), map.ranges()));
-    return gather(map, requestTo, enough);
+    return gather(map, requestTo, enough, TIMEOUT);
   }
 
   private <R> Map<Integer, R> gather(
       ClusterMap map,
       Function<ServerInfo, NodeRequest<R>> requestTo,
-      Predicate<Map<Integer, R>> enough) {
+      Predicate<Map<Integer, R>> enough,
+      Duration timeout) {
     Map<Integer, R> heard = new ConcurrentHashMap<>();
     var over = new CompletableFuture<Boolean>();
     List<CompletableFuture<Boolean>> asked =
@@ -292,7 +306,7 @@ record BranchWitnesses(
             .map(
                 server ->
                     calls
-                        .call(server.address(), requestTo.apply(server), TIMEOUT)
+                        .call(server.address(), requestTo.apply(server), timeout)
                         .thenApply(
                             reply -> {
                               heard.put(server.id(), reply);

@@ -238,7 +238,7 @@ public final class Branching {
   }
 
   private Branch begin(Branch branch) {
-    var site = Sites.Site.of(parts.coordination().coordinators(), disksOf(branch.cluster()));
+    var site = Sites.Site.of(parts.coordination().coordinators(), disksOf(branch));
     witnesses.announce(branch, branch.beganMillis());
     Sites.store(branch, site, archive.blobs());
     branch.store(archive.blobs());
@@ -247,16 +247,17 @@ public final class Branching {
 
   /**
    * As {@link Sites.Site#disks}. They are those of the last label that the servers have noted,
-   * unless they have been copied since. Servers that are all new go by the last label of any.
+   * unless they have been copied since. Servers that are all new go by the last label of any. Only
+   * those that answer are heard, so the {@link SiteMerger} may find that new disks are none.
    */
-  private String disksOf(long cluster) {
+  private String disksOf(Branch next) {
     List<Branch> labels =
         Branches.in(archive.blobs()).all().reversed().stream()
-            .filter(label -> label.cluster() == cluster)
+            .filter(label -> label.cluster() == next.cluster())
             .toList();
     Optional<Branch> noted = labels.stream().filter(witnesses::haveNoted).findFirst();
     if (noted.filter(witnesses::areCopiedSince).isPresent()) {
-      return noted.get().label();
+      return next.label();
     }
     return noted
         .or(() -> labels.stream().findFirst())

@@ -28,6 +28,7 @@ final class LogTarget {
 
   private final SnapshotParts parts;
   private final Turn turn;
+  private final SiteMerger sites;
 
   /** It is joined once the cluster has a snapshot here. */
   private Branch branch = Branch.UNLABELLED;
@@ -51,6 +52,7 @@ final class LogTarget {
   LogTarget(SnapshotParts parts, Turn turn) {
     this.parts = parts;
     this.turn = turn;
+    sites = new SiteMerger(parts);
   }
 
   /** Every snapshot in the repository, the oldest first. */
@@ -132,6 +134,7 @@ final class LogTarget {
     long lastMillis = firstMillis + pieces.size() - 1;
     witnesses.announce(branch, lastMillis);
     announcedMillis = lastMillis;
+    sites.merge(archive.blobs(), requireNonNull(listedBranches), branch);
     store(archive, wantedOf(global), firstMillis);
     for (int i = 0; i < pieces.size(); i++) {
       turn.require();

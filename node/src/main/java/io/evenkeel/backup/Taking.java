@@ -209,7 +209,7 @@ record Taking(SnapshotParts parts, Turn turn, Repository repository) {
     }
     Branch own = branches.of(id).orElse(Branch.UNLABELLED);
     long millis = parts.time().millis();
-    branching.witnesses.announce(own, millis);
+    branching.witnesses.announce(own, millis, joined);
     return millis;
   }
 

@@ -66,10 +66,21 @@ public final class FileNotes {
   /** The same for those groups only. */
   public synchronized CompletableFuture<Boolean> note(
       String label, long millis, List<Integer> groups, Ranges ranges) {
-    var rows = new HashMap<>(Map.of(IN_USE, 1L, newestOf(label), millis));
+    Map<Long, Long> rows = rowsOf(label, millis, groups, ranges);
     rows.putAll(Map.of(onSomeDisk(label), 1L, onThisDisk(label), 1L));
-    groups.forEach(group -> rows.put(numberOf(label, group, ranges.depth(group)), millis));
     return raise(rows);
+  }
+
+  /** The same for a label that may have been begun on other disks, so this one is not stored. */
+  public synchronized CompletableFuture<Boolean> noteFormer(
+      String label, long millis, List<Integer> groups, Ranges ranges) {
+    return raise(rowsOf(label, millis, groups, ranges));
+  }
+
+  private Map<Long, Long> rowsOf(String label, long millis, List<Integer> groups, Ranges ranges) {
+    var rows = new HashMap<>(Map.of(IN_USE, 1L, newestOf(label), millis));
+    groups.forEach(group -> rows.put(numberOf(label, group, ranges.depth(group)), millis));
+    return rows;
   }
 
   /** The newest note under that label, whatever has become of the copies, or 0. */
@@ -83,6 +94,11 @@ public final class FileNotes {
    */
   public synchronized boolean areCopied(String label) {
     return get(onSomeDisk(label)) > get(onThisDisk(label));
+  }
+
+  /** Whether it is known to have noted that label on this very disk. */
+  public synchronized boolean wereMadeHere(String label) {
+    return get(onThisDisk(label)) > 0;
   }
 
   /** Stores that this run has lasted so long. That is durable with the next write to a group. */

@@ -31,10 +31,22 @@ public final class Witness {
   /** The groups that a server is to answer for, by the router's map. Its own may be stale. */
   public record Held(List<Integer> groups, Ranges ranges) {}
 
-  /** Has the server note a file of that time, which is about to be written. */
+  /**
+   * Has the server note a file of that time, which is about to be written.
+   *
+   * @param former whether the cluster has gone on to another label, as any copy has
+   */
   @Since(Branch.LEVEL)
-  public record NoteFile(String label, long millis, @Since(LEVEL) @Nullable Held held)
-      implements NodeRequest<Testimony> {}
+  public record NoteFile(
+      String label,
+      long millis,
+      @Since(LEVEL) @Nullable Held held,
+      @Since(Sites.LEVEL) Boolean former)
+      implements NodeRequest<Testimony> {
+    public NoteFile {
+      former = Objects.requireNonNullElse(former, false);
+    }
+  }
 
   @Since(Branch.LEVEL)
   public record AskNewestFile(String label, @Since(LEVEL) @Nullable Held held)
@@ -82,6 +94,13 @@ public final class Witness {
     }
   }
 
+  /** Asks which of the labels a server has noted on the disk that it has now. */
+  @Since(Sites.LEVEL)
+  public record AskDisk(List<String> labels) implements NodeRequest<NotedHere> {}
+
+  @Since(Sites.LEVEL)
+  public record NotedHere(List<String> labels) {}
+
   /** How often a server stores that it still runs. */
   private static final Duration PULSE = Duration.ofSeconds(1);
 
@@ -101,6 +120,12 @@ public final class Witness {
                     notes.newestMillis(ask.label),
                     notes.ranBetween(ask.fromMillis, ask.untilMillis),
                     notes.areCopied(ask.label))));
+    calls.serve(
+        AskDisk.class,
+        loop,
+        ask ->
+            completedFuture(
+                new NotedHere(ask.labels.stream().filter(notes::wereMadeHere).toList())));
     var lived = new HashMap<String, Long>();
     BiFunction<String, Map<Integer, Long>, Testimony> testify =
         (label, byGroup) ->
@@ -113,7 +138,10 @@ public final class Witness {
           var durable =
               note.held == null
                   ? notes.note(note.label, note.millis)
-                  : notes.note(note.label, note.millis, note.held.groups, note.held.ranges);
+                  : note.former
+                      ? notes.noteFormer(
+                          note.label, note.millis, note.held.groups, note.held.ranges)
+                      : notes.note(note.label, note.millis, note.held.groups, note.held.ranges);
           Testimony noted = testify.apply(note.label, Map.of());
           return durable.thenApply(_ -> noted);
         });

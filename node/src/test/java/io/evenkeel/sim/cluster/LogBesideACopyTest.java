@@ -23,8 +23,10 @@ import io.evenkeel.snapshot.Sites;
 import io.evenkeel.snapshot.Sites.Site;
 import io.evenkeel.snapshot.SnapshotId;
 import io.evenkeel.snapshot.Stretch;
+import io.evenkeel.snapshot.work.Witness;
 import io.evenkeel.store.MemoryDisk;
 import io.evenkeel.testing.KnownBug;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -424,6 +426,97 @@ class LogBesideACopyTest {
         });
   }
 
+  @Test
+  void twoCopiesOfOneBackupAreTwoSites() {
+    play(
+        run -> {
+          run.begin("1s");
+          List<Runnable> backup = new ArrayList<>();
+          restart(
+              run,
+              () -> {
+                copyFiles(run.cluster.servers);
+                backup.add(imagesOf(run));
+              });
+          Branch productions = Branches.in(run.blobs()).all().getLast();
+          restart(run, backup.getFirst());
+
+          assertThat(lastSite(run)).isNotEqualTo(siteOf(run, productions));
+        });
+  }
+
+  /** The others return on the disks that they had, or on copies too. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "3, false"})
+  void aCopiedServerThatIsBackFirstDoesNotDecideTheSite(int copied, boolean same) {
+    new BackupScript(
+            _ -> new SimCluster.Shape(3, 3, 1, 1, 3, 2),
+            run -> {
+              run.begin("1s");
+              Branch first = Branches.in(run.blobs()).all().getFirst();
+              List<ServerProcess> servers = run.cluster.servers;
+              servers.get(2).kill();
+              run.pass(5);
+              servers.get(1).kill();
+              run.pass(15);
+              servers.get(0).kill();
+              copyFiles(servers.subList(0, copied));
+              run.restartRouters(_ -> servers.get(0).start());
+              run.pass(30);
+              assertThat(lastSite(run)).isNotEqualTo(siteOf(run, first));
+              servers.get(1).start();
+              run.pass(15);
+              servers.get(2).start();
+              run.pass(15);
+
+              assertThat(lastSite(run).equals(siteOf(run, first))).isEqualTo(same);
+            })
+        .run();
+  }
+
+  @Test
+  void twoRoutersThatBeginLabelsOnOneCopyGiveItOneSite() {
+    play(
+        run -> {
+          run.begin("1s");
+          Site home = lastSite(run);
+          restart(run, () -> copyFiles(run.cluster.servers));
+          Branch own = Branches.in(run.blobs()).all().getLast();
+          Branch other = own.relabelled(0, own.beganMillis() - 1);
+          var held = new Witness.Held(List.of(), run.cluster.map().ranges());
+          var note = new Witness.NoteFile(other.label(), other.beganMillis(), held, false);
+          for (ServerProcess server : run.cluster.servers) {
+            var _ = server.node.calls().call(server.address, note, Duration.ofSeconds(1));
+          }
+          run.pass(1);
+          Sites.store(other, new Site(home.coordinators(), other.label()), run.blobs());
+          other.store(run.blobs());
+          run.pass(5);
+
+          assertThat(siteOf(run, other)).isEqualTo(siteOf(run, own)).isNotEqualTo(home);
+        });
+  }
+
+  @Test
+  void aCopyThatFinishesItsOriginalsSnapshotStaysAnotherSite() {
+    play(
+        run -> {
+          run.begin("1s");
+          Site home = lastSite(run);
+          var archive = new Archive(run.blobs());
+          var _ =
+              run.sendUntil(
+                  SnapshotRun.call("PUT", SnapshotRun.REPOSITORY + "/both?wait_for_completion", ""),
+                  () -> archive.ids().size() == 2);
+          restart(run, () -> copyFiles(run.cluster.servers));
+          run.pass(15);
+          assertThat(run.get(SnapshotRun.REPOSITORY + "/both")).contains("SUCCESS");
+          restart(run, () -> {});
+
+          assertThat(lastSite(run)).isNotEqualTo(home);
+        });
+  }
+
   private static void restart(BackupScript run, Runnable meanwhile) {
     int labels = Branches.in(run.blobs()).all().size();
     whileStopped(run, meanwhile);
@@ -436,7 +529,11 @@ class LogBesideACopyTest {
   }
 
   private static Site lastSite(BackupScript run) {
-    return Sites.in(run.blobs()).of(Branches.in(run.blobs()).all().getLast()).orElseThrow();
+    return siteOf(run, Branches.in(run.blobs()).all().getLast());
+  }
+
+  private static Site siteOf(BackupScript run, Branch label) {
+    return Sites.in(run.blobs()).of(label).orElseThrow();
   }
 
   private static Site siteOf(String coordinator) {
