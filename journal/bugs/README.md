@@ -429,6 +429,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A workbook's row of totals, or a banner, is stored as a listing](totals-row-loads-as-a-listing.md) | Fixed |
 | [A row of totals under an unknown label loads as a listing](totals-under-an-unknown-label-load.md) | Fixed |
 | [Two machines forgot that their clocks had disagreed](two-clocks-forgotten-in-an-outage.md) | Fixed |
+| [Two copies of one backup share a site, so a third cluster restores the wrong one's data](two-copies-of-one-backup-share-a-site.md) | Fixed |
 | [Two running copies of a cluster took each other's log](two-copies-share-a-log.md) | Fixed |
 | [Under `jobs`, typing "men" finds managers and no mentor](typing-men-finds-managers.md) | Fixed |
 | [A search that no server answered was a 200 with no hits](unanswered-search-is-a-200.md) | Fixed |
@@ -770,6 +771,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [After a start on old disks, the newest disks are red too](newest-disks-stay-red.md) | Fixed |
 | [A point in time's next page missed the counts that its first page left](next-page-loses-its-kept-counts.md) | Fixed |
 | [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
+| [One server on a new disk makes a whole cluster pass for a copy](one-moved-server-makes-a-cluster-a-copy.md) | Fixed |
 | [With two copies, one silent server can make searches partial for seconds](one-of-two-copies-makes-searches-partial.md) | Fixed |
 | [One bulk item made 63 indexes of one name](one-write-makes-64-indexes.md) | Fixed |
 | [An ordinary listing with an empty cell was taken for a row of means](ordinary-row-is-taken-for-a-mean.md) | Fixed |
