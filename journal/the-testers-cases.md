@@ -1,66 +1,80 @@
-# All of the testers' cases on 0.3.0
+# All of the testers' cases
 
-Each bug that a tester found has a script, which starts real processes and exits 0 unless the bug shows. Most had not run since their bugs were fixed.
-All 243 ran on `44b17a0c`, six at a time on eight cores.
+Each bug that a tester found has a script, which starts real processes and exits 0 unless the bug shows.
 
-| Cases | Ran | Exited 0 |
-|---|--:|--:|
-| Open at 0.2.0 | 13 | 12 |
-| Found at `2e4dda70` | 116 | 110 |
-| Earlier | 114 | 101 |
+## On 0.4.0
 
-None of the other 20 showed a loss or a wrong answer. Nine lacked CPU, seven no longer fit the product, three meet documented behaviour, and one is an open bug.
+All 362 ran once on builds of 0.4.0, each on four cores of a busy machine. Cases of upgrades started from 0.3.0.
 
-## Starved cores
+| Cases | Commit | Ran | Exited 0 |
+|---|---|--:|--:|
+| `open`: not fixed in 0.3.0 | 48 on `cae7b95b`, 71 on `dbc5375c` | 119 | 109 |
+| `recent` | 98 on `63f26174`, 31 on `cae7b95b` | 129 | 122 |
+| `fixed` | `cae7b95b` | 114 | 105 |
 
-The cores were 97% busy on average. Logs show servers that took 15 s to start, and heartbeats that were held up for 3 to 6 s.
-Each case ran once more, unchanged, with three or four cores to itself, and exited 0.
+Of the other 26, one found a bug that is now fixed, five show open bugs, three meet documented behaviour, 13 no longer fit the product, and four failed in their setup.
+The only losses are the three of the known window. Later runs were on `2cf7d0fe` or `ce7ca779` unless a row says otherwise, and each is one run. The cases that exit 0 were not checked for whether they still meet their triggers.
 
-| Case | Six at a time | By itself |
+### Bugs
+
+| Case | What it showed | Checked by |
 |---|---|---|
-| `restart-stalls-edits` | 448 of 2,538 writes took over 1.5 s, the slowest 10.4 s, and 8 were refused | The slowest of 2,032 took 1.1 s, and none was refused |
-| `resigning-drops-shown-writes` | A new cluster's first write got a 503: the coordinators did not answer | None of 18 shown writes was undone |
-| `split-makes-searches-partial` | Part of the first bulk got a 503 after 9 s | None of 141 searches was partial. No bulk of its feed ended meanwhile |
-| `full-disks-break-the-index` | The load filled no delta in 150 s | None of 23 searches was partial |
-| `large-examples-kill-the-router` | No reply in 100 s. No node exited | Answered |
-| `copy-wipes-last-disk` | The returning server had not joined within the case's 20 s | All 1,200 listings are left |
-| `orphans-after-rollback` | The server's recovery ended just after the case's 40 s | Gets and searches find all 1,200 |
-| `replaced-member-not-asked` | Still red after 60 s, with groups recovering and 951 listings readable | All 1,200 are left |
-| `many-routers-collapse` | The case's own client paused for 3.7 s | Goodput under overload is 0.60 of the peak's for each CPU second. The case fails under 0.5 |
+| `deletes-make-searches-partial` | Ten counts were partial or refused. [That is fixed](bugs/slow-edit-takes-back-an-empty-entry.md) in `2496b90e`. | A run since, in which all 2,104 counts were whole |
+| `restart-stalls-edits` | 295 of 3,983 writes took over 1.5 s, and 47 were refused. On such full cores 0.3.0 fails too, but [0.4.0 is much worse](bugs/full-cores-refuse-a-busy-listings-updates.md). Open. | Two runs of each release. The cause is from logs. |
+| `k20-growth-stalls-writes` | Its 33 servers did not all start on two cores, as on 0.3.0. [Open](bugs/k20-growth-stalls-writes.md). | A copy with 24. The slowest of 66 writes took 21.5 s, and every write and search got a 200. |
+| `k2-write-within-ten-milliseconds`, `k2-write-over-a-slow-link`, `k2-write-through-a-drifting-router` | A write that was given up, with its close hidden, brought back 11 of 12, 8 of 8 and 12 of 12 deleted listings. [Open](bugs/given-up-write-within-the-window.md). | Reading. Their gaps of 3 ms and 0.1 s are within the documented window. |
 
-## Cases that no longer fit
+### Documented behaviour
 
-A changed copy of each exits 0.
+| Case | What happens | Checked by |
+|---|---|---|
+| `refused-update-stops-delete-by-query` | A delete by query counts a match whose update got a 400 as a conflict. [Its fix was undone on purpose](bugs/refused-update-stops-delete-by-query.md). The manual and the changelog did not say so, and now do. | A second run, and one on 0.3.0, which exits 0 |
+| `plain-zstd-keeps-deleted-listings` | Deleted bytes wait for a compaction. [The manual no longer promises otherwise](bugs/deleted-contacts-stay-in-dictionaries.md). | Reading |
+| `small-differences` | Three of ten answers differ, as on 0.3.0. [The manual](../docs/search.md) lists `-0.0`, and highlights within a filter. The third [is OpenSearch's answer too](bugs/query-string-differences.md). | Reading |
+
+### Cases that no longer fit
+
+A changed copy of each was run, and exits 0.
 
 | Case | Why it failed | The copy |
 |---|---|---|
-| `second-restart-hides-listings` | It reads the checkpoint file, which is gone | Stops the server 0.3, 1, 2 and 4 s after it joins. All 155,600 listings are found |
-| `flipped-index-bit-deletes-listing` | It looks for a bitmap in a file that is now compressed | Flips a bit in the middle of the file. Answers are right, and the restart refuses the file. It does not damage memory |
-| `moving-rewrites-listings`, `moving-rounds-big-numbers` | They run the manual's first three blocks of commands, and the manual has gained one | Skips that block. No value changes |
-| `bulk-recreates-removed-index` | Deleting an index under a feed [can get a 503](../docs/indexes.md#deleting-an-index) | Sends it again, as 5 of 30 needed. No index comes back |
-| `old-map-erases-index` | It gives `up` 10 s, and a router now rehearses before it listens. So `declare-lost` reached nobody, also on idle cores | Gives it 35 s. All 500 listings are read |
-| `restore-cases` | It splits the pin `city=New York` at its space, and `York` is rightly refused | Uses `pin --from` |
+| `returned-server-is-set-aside` | It looks a replaced server up, which is now declared lost and leaves the list | Allows that. The server returns and gets 12 groups, and writes go on after two more losses. |
+| `outage-leaves-words-above-limit` | It waits for green, and health was yellow for a stuck word | Gets green at 1.27x after an outage that left listings in three groups. See below. |
+| `any-reader-ends-every-scroll` | A tenant's `_all` now [clears its own scroll](bugs/scrolls-had-no-owners.md), which the case then reads | Opens another. The reader's `_all` ends nobody else's. |
+| `load-overruns-the-memory-limit` | The load is now [refused when memory is full](short-memory.md) | Stops there, at 22,000 listings. Servers took at most 583 of 900 MiB. |
+| `paged-out-covers-leave-health-yellow` | The same | Stops at 33,000, and the last count has them all with a server dead. Health is red for the refusals, so the copy does not test its colour. |
+| `second-restart-hides-listings` | It reads the checkpoint file, which is gone | Stops the server 0.3, 1, 2 and 4 s after it is up. All 155,600 listings are found. |
+| `flipped-index-bit-deletes-listing` | It looks for a bitmap in a file that is now compressed | Flips a bit in the middle of the file. Answers are right. It does not damage memory. |
+| `moving-rewrites-listings`, `moving-rounds-big-numbers` | They run the manual's first three blocks of commands, and it has gained one | Skips that block. No value changes. |
+| `bulk-recreates-removed-index` | Deleting an index under a feed [can get a 503](../docs/indexes.md#deleting-an-index) | Sends it again, as 9 of 30 needed. No index comes back. |
+| `restore-cases` | It splits the pin `city=New York` at its space | Uses `pin --from`. |
+| `load-numbers` | `load` stores nothing, and asks for `--decimal-mark` | Accepts that. |
+| `only-copies-deleted` | It waits for servers to join on each other's disks, and all six refuse | Does not wait for that. All 1,000 listings are left. |
 
-## Right refusals and documented differences
+The outage refuses the deletes of those groups that get no second member in time, so it leaves a varying number of groups. The failed run did not log how many.
+Another copy leaves the word in two groups, and it is levelled to 1.25x. In one group it stays at 2.35x, with the failed run's two lines in health. So that run probably met [the open bug of one group](bugs/word-of-one-group.md).
 
-| Case | What happens |
+### Failed setups
+
+Each ran again unchanged, and exited 0.
+
+| Case | Why it failed |
 |---|---|
-| `load-numbers` | `load` stores nothing, and asks for `--decimal-mark`. A copy that accepts this exits 0 |
-| `only-copies-deleted` | All six servers refuse another's disk, and delete nothing. The case waits for them to join |
-| `small-differences` | Three of ten answers differ from the case's. [The manual](../docs/search.md) lists two: `-0.0`, and highlights within a filter. The third [is OpenSearch's answer too](bugs/query-string-differences.md) |
+| `old-definition-stops-upgraded-cluster` | It was given 0.3.0 as its old release, which refuses the definition. It needs `ed300521`. |
+| `java-client-cannot-read-node-stats`, `high-level-client-opens-no-pit` | Both installed the clients' libraries into one checkout at once. |
+| `all-indexes-closed-stops-all-writes` | The index was not in its files 40 s after the load. Why was not found. |
 
-## Still open
+## On 0.3.0
 
-`k20-growth-stalls-writes` grows to 33 servers on two cores, and they did not all start in its four minutes, even with those cores to itself.
-A copy that grows to 24 shows [the bug](bugs/k20-growth-stalls-writes.md) on `86087bec`: the slowest of 195 writes took 20.7 s, one ended in a 500, and all 111 searches were complete. The tester had seen 8.3 s at that size. Each is one run.
+All 243 cases of the time ran on `44b17a0c`, six at a time on eight cores, and 223 exited 0. None of the other 20 showed a loss or a wrong answer.
 
-## A case that passed without its trigger
+- Nine lacked CPU, and exited 0 with three or four cores to themselves. One was `restart-stalls-edits`: six at a time, 448 of 2,538 writes took over 1.5 s, and by itself the slowest took 1.1 s.
+- Ten no longer fitted, or met documented behaviour. Nine of them are above. `old-map-erases-index` gave `up` too little time.
+- The twentieth is below.
 
-`outage-leaves-words-above-limit` exits 0, but none of its deletes is refused now, so it leaves no word to level. A copy leaves out the deletes of the groups that have both stopped servers.
-In three outages, health was green 38 to 52 s after the restart, with the word at 1.26x to 1.27x. Leaving only one group's listings showed [a bug in `up`](bugs/up-waits-for-a-stuck-word.md), which is fixed.
-The other cases that exit 0 were not checked for this.
+`outage-leaves-words-above-limit` passed, but none of its deletes was refused. A copy showed [a bug in `up`](bugs/up-waits-for-a-stuck-word.md), which is fixed.
+69 cases ran again on `86087bec`, and all exited 0 but `small-differences`.
 
-## On later code
+### Still open
 
-`86087bec` changed term counts, covers, the routers' writes and restores. 69 cases of those parts, of upgrades and of overload ran on it, four at a time.
-All exited 0 but `small-differences`, as above. The copy of `old-map-erases-index` ran only on this commit, as did the one that leaves one group's listings.
+`k20-growth-stalls-writes` could not start its 33 servers. In a copy that grew to 24 servers on `86087bec`, the slowest of 195 writes took 20.7 s, one ended in a 500, and all 111 searches were complete. The tester had seen 8.3 s at that size. Each is one run.

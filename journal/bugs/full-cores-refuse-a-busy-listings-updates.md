@@ -29,4 +29,4 @@ The restart matters only since a server that starts takes CPU from the others. A
 
 **To try.** Let plain writes wait in line for as long as a few of the group's commits take. Do not date an attempt again while no other request names its ids.
 
-**Test.** `SlowCommitsTest.norWhileTheyAreAsSlowAsOnFullCores` is expected to fail. It shows the refusals, with slow messages in place of full cores.
+**Test.** `SlowCommitsTest.norWhileTheyAreAsSlowAsOnFullCores` is expected to fail. It has messages take up to 150 ms in place of full cores. Of 200 writes, 44 then get a 429, and 8 run out of retries and get a 409.
