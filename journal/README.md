@@ -184,7 +184,8 @@ These twenty decisions explain today's design. The sections below list every pag
 - [Fitting the simulator to 48 machines](fitting-the-simulator.md)
 - [How many machines](how-many-machines.md)
 - [What the bug fixes after 2e4dda70 cost](cost-of-the-bug-fixes.md)
-- [All of the testers' cases on 0.3.0](the-testers-cases.md)
+- [All of the testers' cases](the-testers-cases.md)
+- [The final checks of 0.4.0](final-checks-of-0.4.0.md)
 
 ## Plumbing and tools
 
