@@ -13,7 +13,7 @@ All 362 ran once on builds of 0.4.0, each on four cores of a busy machine. Cases
 | `fixed` | `cae7b95b` | 114 | 105 |
 
 Of the other 26, one found a bug that is now fixed, five show open bugs, three meet documented behaviour, 13 no longer fit the product, and four failed in their setup.
-The only losses are the three of the known window. Later runs were on `2cf7d0fe` or `ce7ca779` unless a row says otherwise, and each is one run. The cases that exit 0 were not checked for whether they still meet their triggers.
+The only losses are the three of the known window. Later runs were on `2cf7d0fe` or `ce7ca779`, and each is one run, unless the text says otherwise. The cases that exit 0 were not checked for whether they still meet their triggers.
 
 ### Bugs
 
@@ -34,25 +34,33 @@ The only losses are the three of the known window. Later runs were on `2cf7d0fe`
 
 ### Cases that no longer fit
 
-A changed copy of each was run, and exits 0.
+A changed copy of each was run, and all but the flipped bit's exit 0. The five copies of the outage, the memory limit, the paged-out covers, the second restart and the flipped bit were made stricter, and ran on `ea39b861`.
 
 | Case | Why it failed | The copy |
 |---|---|---|
 | `returned-server-is-set-aside` | It looks a replaced server up, which is now declared lost and leaves the list | Allows that. The server returns and gets 12 groups, and writes go on after two more losses. |
-| `outage-leaves-words-above-limit` | It waits for green, and health was yellow for a stuck word | Gets green at 1.27x after an outage that left listings in three groups. See below. |
+| `outage-leaves-words-above-limit` | It waits for green, and health was yellow for a stuck word | Needs green within 180 s, as the case does. In two runs none of six outages refused a delete, so **the trigger was not met**. See below. |
 | `any-reader-ends-every-scroll` | A tenant's `_all` now [clears its own scroll](bugs/scrolls-had-no-owners.md), which the case then reads | Opens another. The reader's `_all` ends nobody else's. |
-| `load-overruns-the-memory-limit` | The load is now [refused when memory is full](short-memory.md) | Stops there, at 22,000 listings. Servers took at most 583 of 900 MiB. |
-| `paged-out-covers-leave-health-yellow` | The same | Stops at 33,000, and the last count has them all with a server dead. Health is red for the refusals, so the copy does not test its colour. |
-| `second-restart-hides-listings` | It reads the checkpoint file, which is gone | Stops the server 0.3, 1, 2 and 4 s after it is up. All 155,600 listings are found. |
-| `flipped-index-bit-deletes-listing` | It looks for a bitmap in a file that is now compressed | Flips a bit in the middle of the file. Answers are right. It does not damage memory. |
+| `load-overruns-the-memory-limit` | The load is now [refused when memory is full](short-memory.md) | Stops after the case's 100 tries, at 24,500 listings. Servers took at most 601 of 900 MiB. |
+| `paged-out-covers-leave-health-yellow` | The same | Stops at 32,440, and needs whole counts whatever the colour. All eight were whole with a server dead. A second copy meets the trigger. See below. |
+| `second-restart-hides-listings` | It reads the checkpoint file, which is gone | Kills the server twice, when its status first has some of its 24 groups in sync. All 12 kills of six runs came at 1 to 20 groups, and every listing was found. It is weaker in that it does not see a small base being emptied, as the case did. |
+| `flipped-index-bit-deletes-listing` | It looks for a bitmap in a file that is now compressed | Maps the file with `evenkeel.mapIndex`, and needs the flip to change a count. **It exits 1**, for one wrong hit on green, which [is documented](../docs/kernel.md#when-memory-is-short). The delete by query removed its 600 matches and nothing else. See below. |
 | `moving-rewrites-listings`, `moving-rounds-big-numbers` | They run the manual's first three blocks of commands, and it has gained one | Skips that block. No value changes. |
 | `bulk-recreates-removed-index` | Deleting an index under a feed [can get a 503](../docs/indexes.md#deleting-an-index) | Sends it again, as 9 of 30 needed. No index comes back. |
 | `restore-cases` | It splits the pin `city=New York` at its space | Uses `pin --from`. |
 | `load-numbers` | `load` stores nothing, and asks for `--decimal-mark` | Accepts that. |
-| `only-copies-deleted` | It waits for servers to join on each other's disks, and all six refuse | Does not wait for that. All 1,000 listings are left. |
+| `only-copies-deleted` | It waits for servers to join on each other's disks, and all six refuse | Does not wait for that. It ran twice, and all 1,000 listings could be read both times. The first run ended red, and the second green. The verdict ignores the colour. |
 
-The outage refuses the deletes of those groups that get no second member in time, so it leaves a varying number of groups. The failed run did not log how many.
+**The outage** refuses the deletes of those groups that get no second member in time, so it leaves a varying number of groups. The failed run did not log how many.
+An earlier copy, which would also have passed on yellow, got green at 1.27x after an outage that left listings in three groups.
 Another copy leaves the word in two groups, and it is levelled to 1.25x. In one group it stays at 2.35x, with the failed run's two lines in health. So that run probably met [the open bug of one group](bugs/word-of-one-group.md).
+
+**The paged-out covers'** second copy loads 90,000 listings that fit, and then shows the servers a `/proc/meminfo` with no free memory. Counts stay whole, and health is red for the refusal of writes.
+Once a server is killed, health also says that searches are partial. But all eight counts got a 429, where [the manual](../docs/kernel.md#when-memory-is-short) says a partial answer. The copy accepts that, so it does not check that the survivors' own listings are found.
+With memory back and the server still dead, all eight counts were whole, and health was yellow.
+
+**The flipped bit's** copy has 30,000 long listings and a limit of 100 MiB, since an index of 32 MiB is never mapped. Four earlier tries failed in their setup.
+In one, a bulk of 500 texts of 1,000 random words had no answer in 70 s. In three, no bitmap was found whose flip changed a count. Two of those were looked into, and had not mapped their served bases. A restart maps them, so the copy has one. Neither cause was found.
 
 ### Failed setups
 
