@@ -686,6 +686,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A copy of a cluster talks to its original, and a server's map can fork](copy-talks-to-its-original.md) | Fixed |
 | [An employer could not replace a listing whose click counter was busy](counter-starves-scoped-writes.md) | Fixed |
 | [Covering a slow server takes requests of its own](covers-take-requests-of-their-own.md) | Fixed |
+| [With a dead server and no memory for its covers, every search got a 429](covers-without-memory-refuse-every-search.md) | Fixed |
 | [A router's wrong clock dated a new index](creation-time-is-not-outvoted.md) | Fixed |
 | [A credentials file with a byte order mark named another user](credentials-with-a-byte-order-mark.md) | Fixed |
 | [A cut link made a write's refresh name a healthy server](cut-link-fails-a-refresh.md) | Fixed |

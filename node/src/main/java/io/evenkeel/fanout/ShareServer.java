@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleSupplier;
@@ -83,7 +84,11 @@ public final class ShareServer {
     }
   }
 
-  /** One request's stay on this server. */
+  /**
+   * One request's stay on this server.
+   *
+   * @param unreadable the shares whose bases could not be paged in, which waiting does not mend
+   */
   private record Visit(
       AskShares ask,
       ClusterMap asOf,
@@ -91,7 +96,8 @@ public final class ShareServer {
       Desk desk,
       Deadline deadline,
       RecentAnswers.Known known,
-      FrameTimes times) {}
+      FrameTimes times,
+      List<Share> unreadable) {}
 
   private final int self;
   private final ShareIndex index;
@@ -161,26 +167,30 @@ public final class ShareServer {
     times.waitedFor(Cause.MAP);
     ShareGuard.Pass pass = guard.pass(ask.frame().indexId(), asOf);
     RecentAnswers.Entry entry = desk.recent.entryFor(ask);
+    var unreadable = new CopyOnWriteArrayList<Share>();
     return entry
         .begin()
         .thenCompose(
-            known -> confirmAndQueue(new Visit(ask, asOf, pass, desk, deadline, known, times)))
+            known ->
+                confirmAndQueue(
+                    new Visit(ask, asOf, pass, desk, deadline, known, times, unreadable)))
         .whenComplete((answered, _) -> entry.end(answered))
         .thenApply(
             answered ->
                 answered == null
                     ? mapWait.refusal().withQueueFull(desk.queue.isFull())
                     : replyWith(answered, ask, asOf, times))
-        .thenApply(reply -> explained(reply, ask, asOf));
+        .thenApply(reply -> explained(reply, ask, asOf, unreadable));
   }
 
-  private Reply explained(Reply reply, AskShares ask, ClusterMap asOf) {
+  private Reply explained(Reply reply, AskShares ask, ClusterMap asOf, List<Share> unreadable) {
     List<Share> refused = reply.isRefusal() ? ask.shares() : reply.leftOut();
     if (refused.isEmpty()) {
       return reply;
     }
     return reply.withLagging(
         refused.stream()
+            .filter(share -> !unreadable.contains(share))
             .map(Share::group)
             .distinct()
             .filter(group -> guard.needsOnlyTime(group, ask.frame().indexId(), asOf))
@@ -232,9 +242,11 @@ public final class ShareServer {
   }
 
   /** What is left to answer when a base cannot be paged in. The index reports why. */
-  private static List<Share> without(Set<Integer> owners, List<Share> shares) {
-    List<Share> left = shares.stream().filter(share -> !owners.contains(share.owner())).toList();
-    return left.size() < shares.size() ? left : List.of();
+  private static List<Share> without(Set<Integer> owners, List<Share> shares, Visit visit) {
+    List<Share> others = shares.stream().filter(share -> !owners.contains(share.owner())).toList();
+    List<Share> left = others.size() < shares.size() ? others : List.of();
+    visit.unreadable.addAll(shares.stream().filter(share -> !left.contains(share)).toList());
+    return left;
   }
 
   /**
@@ -252,7 +264,7 @@ public final class ShareServer {
       Set<Integer> pagedOut = loan.view.pagedOutOwners();
       loan.close(); // The thread is free for other frames meanwhile.
       return pagedIn
-          .handle((_, failure) -> failure == null ? shares : without(pagedOut, shares))
+          .handle((_, failure) -> failure == null ? shares : without(pagedOut, shares, visit))
           .thenCompose(
               left ->
                   visit.desk.queue.onThread(

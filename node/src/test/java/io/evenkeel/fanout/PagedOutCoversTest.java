@@ -2,8 +2,13 @@ package io.evenkeel.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Replica;
+import io.evenkeel.runtime.FeatureLevel;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,5 +64,29 @@ final class PagedOutCoversTest {
 
     rig.assertExactlyOnce(answer);
     assertThat(answer.coverage().missing()).containsOnly(OWNER);
+  }
+
+  /** The two that are left hold leases, and their indexes are level. */
+  @Test
+  void soItDoesOnceTheOwnerIsEvicted() {
+    for (Group group : rig.map.groups()) {
+      List<Replica> left = group.inSync().stream().filter(each -> each.server() != OWNER).toList();
+      rig.maps.apply(
+          new Command.ChangeGroup(
+              group.id(), group.epoch(), left.getFirst().server(), left, false));
+    }
+    rig.router.level().raise(FeatureLevel.NEWEST);
+    rig.indexId = rig.maps.current().version() + 1; // A lower one would pass for deleted.
+    for (int server : List.of(1, 2)) {
+      rig.laggingServers.add(server);
+      rig.pagingIn.put(server, CompletableFuture.failedFuture(new IOException("no room")));
+    }
+
+    for (int search = 0; search < 2; search++) {
+      Answer answer = rig.search(Duration.ofSeconds(20));
+
+      rig.assertExactlyOnce(answer);
+      assertThat(answer.coverage().missing()).containsOnly(OWNER);
+    }
   }
 }
