@@ -15,6 +15,8 @@ The scripts and checkers are a tester's own, and they caught all 11 errors that 
 Ten of the 429s were [needless](../docs/replication.md#needless-refusals). With three copies, 14 searches were partial, 49 got a 503 and ten a 429.
 These runs had no disk fault, power cut, split, backup or scoped user, and timed no failover. Four records on `63f26174`, with 56 faults, had power cuts and whole restarts too, and broke no promise either.
 
+After [the last fix](bugs/covers-without-memory-refuse-every-search.md), a developer ran the same scripts with another seed on `ee6b3f35`. No promise was broken.
+
 ## A rolling upgrade from 0.3.0
 
 `EVENKEEL_BRIEF=1 bin/try-upgrade` exited 0 after 14 restarts, with one node taken back. 22,369 writes were acknowledged, 102 were refused, and one had an unknown outcome.

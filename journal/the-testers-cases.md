@@ -56,7 +56,7 @@ An earlier copy, which would also have passed on yellow, got green at 1.27x afte
 Another copy leaves the word in two groups, and it is levelled to 1.25x. In one group it stays at 2.35x, with the failed run's two lines in health. So that run probably met [the open bug of one group](bugs/word-of-one-group.md).
 
 **The paged-out covers'** second copy loads 90,000 listings that fit, and then shows the servers a `/proc/meminfo` with no free memory. Counts stay whole, and health is red for the refusal of writes.
-Once a server is killed, health also says that searches are partial. But all eight counts got a 429, where [the manual](../docs/kernel.md#when-memory-is-short) says a partial answer. The copy accepts that, so it does not check that the survivors' own listings are found.
+Once a server is killed, health also says that searches are partial. All eight counts got a 429, which was [a bug](bugs/covers-without-memory-refuse-every-search.md), though the copy accepts it. With the fix, all eight gave the survivors' 60,154 listings and named the dead server.
 With memory back and the server still dead, all eight counts were whole, and health was yellow.
 
 **The flipped bit's** copy has 30,000 long listings and a limit of 100 MiB, since an index of 32 MiB is never mapped. Four earlier tries failed in their setup.
